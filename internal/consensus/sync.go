@@ -39,7 +39,6 @@ func (c *Core) Synced(now Clock) {
 	point := j.syncing
 	j.synced, j.syncing = point.stamp, syncPoint{}
 	j.unsynced -= j.syncingBytes
-	j.syncs++
 	c.guard.Synced()
 	if c.guard.HasNotary() {
 		j.unasked = point
@@ -68,6 +67,7 @@ func (c *Core) Notarised(now Clock) {
 func (c *Core) becomeDurable(point syncPoint) {
 	j := &c.journal
 	c.guard.Durable(point.mark)
+	j.syncs++
 	j.durable, j.syncTime = point.stamp, c.since(point.askedAt) // not smoothed, or disks that slow down together would each blame another
 	n := 0
 	for ; !j.fenced() && n < len(j.held) && j.held[n].record <= j.durable; n++ {
@@ -110,7 +110,7 @@ func (c *Core) syncTime() time.Duration {
 	return longest
 }
 
-// Syncs counts the syncs that this core has finished.
+// Syncs counts the syncs of this core that have become durable. It stands still while the disk or the notary does.
 func (c *Core) Syncs() uint64 { return c.journal.syncs }
 
 // StuckSync is how long a sync may take before its voter no longer counts as voting. It signs nothing meanwhile.

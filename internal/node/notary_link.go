@@ -20,6 +20,7 @@ import (
 	"tally/internal/notary"
 	"tally/internal/notary/appointment"
 	"tally/internal/notary/remote"
+	"tally/internal/state"
 	"tally/internal/voter"
 	"tally/verify"
 )
@@ -195,11 +196,6 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 	if err := config.CheckNotary(address, c.Settings.Address); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	if !request.GetForPermit() {
-		if err := c.voter.MayChangeNotary(); err != nil {
-			return refusal(ctx, err)
-		}
-	}
 	if !c.notary.allowed() {
 		return connect.NewError(connect.CodeFailedPrecondition, "the cluster still runs under the previous release's rules; give the notaries to tally upgrade finish")
 	}
@@ -208,8 +204,34 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 	if err := trial.Probe(ctx); err != nil {
 		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", err)
 	}
+	if !request.GetForPermit() {
+		if err := c.takeTurn(ctx); err != nil {
+			return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since %v", err)
+		}
+	}
 	c.Logger.Info("asked to use another notary", "by", pki.IdentityFrom(ctx).Name, "address", address)
 	return refusal(ctx, c.notary.change(func() error { return c.notary.book.Appoint(address, time.Now()) }))
+}
+
+// takeTurn fails unless both other voters go on voting while this one changes its notary.
+func (c voterControl) takeTurn(ctx context.Context) error {
+	// The turn is read first, so that the check comes after whatever has ended the last one.
+	view := c.replica.View()
+	turn, taken := appointment.TakeTurn(view.Facts, c.name, view.Trust.History().Membership().Epoch, view.Certificate.Time)
+	if err := c.voter.MayChangeNotary(); err != nil {
+		return err
+	}
+	if s := c.voter.Status(); s.Seat < 0 || !s.Seats[s.Seat].Signs() {
+		return nil // It can log nothing, and need not: no peer passes that check meanwhile.
+	}
+	if taken != nil {
+		return taken
+	}
+	_, err := c.voter.Amend(ctx, pki.IdentityFrom(ctx).Name, turn)
+	if errors.Is(err, state.ErrConflict) {
+		return appointment.ErrNotYourTurn
+	}
+	return err
 }
 
 func (c voterControl) FindNotary(voter string) []byte {

@@ -61,7 +61,7 @@ func (s *session) askNotary(ctx context.Context, last rollback.Stamp) (rollback.
 	v := s.voter
 	binding := v.keys.newestBinding()
 	if binding == (notary.Binding{}) {
-		if v.notary.appointed() {
+		if v.notary.appointed() || v.logListsNotary() {
 			return rollback.Notarised{}, notary.Unknown, nil
 		}
 		return rollback.Notarised{}, 0, nil
@@ -76,6 +76,11 @@ func (s *session) askNotary(ctx context.Context, last rollback.Stamp) (rollback.
 		v.cfg.Logger.Error("this voter's notary has recorded votes that its data folder lacks, so it has lost data", "folder", v.cfg.Dir, "syncs", request.To.Syncs, "recorded", answer.Syncs)
 	}
 	return rollback.Notarised{Binding: binding, Digest: request.To}, answer.Verdict, err
+}
+
+// logListsNotary reports that this voter has had a notary, which a wiped or restored disk may not know. It then needs one.
+func (v *Voter) logListsNotary() bool {
+	return len(v.cfg.Replica.Facts().Get(verify.FactNotary, v.identity).Value) > 0
 }
 
 // openRecord gets a record for a key that is about to be made.

@@ -16,7 +16,7 @@ import (
 type Status struct {
 	consensus.Report
 	Accepting bool   // it orders commands, though a full id window may keep new ones out
-	Syncs     uint64 // finished by its present core
+	Syncs     uint64 // that its present core has finished, and its notary, if it has one, has recorded
 	Backlog   int    // bytes taken and not yet reported on
 	Notary    NotaryStatus
 }

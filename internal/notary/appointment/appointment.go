@@ -61,6 +61,7 @@ func Logged(facts *state.Facts) map[string]string {
 	for row := range facts.Of(verify.FactNotary) {
 		addresses[row.Key] = parse(row.Value).address
 	}
+	delete(addresses, turnKey)
 	return addresses
 }
 

@@ -1,6 +1,7 @@
 package appointment_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -92,5 +93,32 @@ func TestASettingWaitsUntilItIsHeeded(t *testing.T) {
 	book := logtest.Must(appointment.Open(w.disk, "data", "a", "first:1"))
 	if changes := logtest.Must(book.Reconcile(w.facts)); book.Address() != "" || len(changes) > 0 {
 		t.Errorf("the voter uses %q, and logs %v", book.Address(), changes)
+	}
+}
+
+func TestOneVoterAtATimeHasTheTurn(t *testing.T) {
+	w := newWorld(t)
+	rival := logtest.Must(appointment.TakeTurn(w.facts, "b", 3, 1000))
+	w.log([]verify.Change{logtest.Must(appointment.TakeTurn(w.facts, "a", 3, 1000))})
+	if _, _, err := w.facts.Amend(99, []verify.Change{rival}); !errors.Is(err, state.ErrConflict) {
+		t.Errorf("a second voter that read the same row gets %v", err)
+	}
+	for name, c := range map[string]struct {
+		voter   string
+		epoch   verify.Epoch
+		logTime int64
+		want    error
+	}{
+		"another voter":           {"b", 3, 10_999, appointment.ErrNotYourTurn},
+		"the same voter":          {"a", 3, 1000, nil},
+		"once a key is listed":    {"b", 4, 1000, nil},
+		"once it has gone unused": {"b", 3, 11_000, nil},
+	} {
+		if _, err := appointment.TakeTurn(w.facts, c.voter, c.epoch, c.logTime); !errors.Is(err, c.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	if logged := appointment.Logged(w.facts); len(logged) > 0 {
+		t.Errorf("the turn passes for an appointment: %v", logged)
 	}
 }

@@ -30,7 +30,7 @@ func (first syncWatch) check(voters ...Node) (failure error) {
 		case voter.State != Voting:
 			failure = fmt.Errorf("%s is %s: %s", voter.Name, voter.State, voter.Detail)
 		case !synced:
-			failure = fmt.Errorf("%s has not been seen to finish a sync; check its disk", voter.Name)
+			failure = fmt.Errorf("%s has not been seen to finish a sync; check its disk, and its notary if it has one", voter.Name)
 		}
 	}
 	return failure

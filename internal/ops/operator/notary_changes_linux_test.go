@@ -1,0 +1,143 @@
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func resetNotary(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
+	t.Helper()
+	n.Kill()
+	testkit.Must(t, os.Remove(filepath.Join(n.DataDir, "registry")))
+	c.MustRun("notary", "reset", "--config", n.Dir)
+	n.Start()
+}
+
+func TestNotariesThatAreReplacedAtOnceTakeTurns(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	load := c.StartLoad()
+	var next []*testcluster.Node
+	each(c.Voters, func(n *testcluster.Node) { next = append(next, spareNotary(c, n.Name+"-notary-2")) })
+	var commands sync.WaitGroup
+	for i, voter := range c.Voters {
+		commands.Go(func() {
+			if out := c.Run("notary", "replace", voter.Name, "--with", next[i].Address); out.Code != 0 {
+				t.Errorf("seat %s: %+v", voter.Name, out)
+			}
+		})
+	}
+	commands.Wait()
+	for i, voter := range c.Voters {
+		mustUse(t, voter, next[i])
+	}
+	if !t.Failed() {
+		load.Finish(c.Voters...)
+	}
+}
+
+// Its disk goes on syncing, and for two seconds nobody calls it stuck.
+func TestAVoterWhoseNotaryHasJustDiedIsNotCountedOn(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	load, next := c.StartLoad(), spareNotary(c, "b-notary-2")
+	c.Notaries[0].Kill()
+	c.AwaitFailure(exitUnavailable, []string{"notary", "replace", "b", "--with", next.Address, "--timeout", "3s"}, "nothing was changed")
+	mustUse(t, c.Voters[1], c.Notaries[1])
+	if !t.Failed() {
+		load.Finish(c.Voters[1:]...)
+	}
+}
+
+// In an upgraded cluster only the log and the data folder say that a voter has a notary.
+func TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	b, notary := c.Voters[1], spareNotary(c, "b-notary")
+	c.MustRun("notary", "replace", "b", "--with", notary.Address)
+	epoch := func() uint64 {
+		memberships := c.Voters[0].Status().GetMemberships()
+		return memberships[len(memberships)-1].GetEpoch()
+	}
+	before := epoch()
+	b.Kill()
+	notary.Kill()
+	for range 3 { // Each start is a race with its peers.
+		b.Wipe()
+		b.Start()
+		b.AwaitOwnAlarm("notary_unreachable")
+		b.Kill()
+	}
+	if now := epoch(); now != before {
+		t.Errorf("the epoch went from %d to %d, so a key with no notary was listed", before, now)
+	}
+	notary.Start()
+	b.Start()
+	c.AwaitVoting()
+}
+
+// The old notaries' records stand where the voters' copies do, so they would vouch for those.
+func TestReplacedNotariesThatAreRevokedVouchForNoOldCopy(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old := c.Notaries[:2]
+	each(old, (*testcluster.Node).Pause)
+	var copies []func()
+	each(c.Voters, (*testcluster.Node).Kill)
+	each(c.Voters, func(n *testcluster.Node) { copies = append(copies, testcluster.RawCopy(t, n.Dir)); reboot(t, n) })
+	each(c.Voters, start)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun("status", "--wait")
+	each(old, func(n *testcluster.Node) { c.MustRun("credentials", "revoke", n.Name, "--dir", c.Dir) })
+	mustSave(t, c, "pay Alice")
+
+	each(old, (*testcluster.Node).Resume)
+	each(old, func(n *testcluster.Node) { n.AwaitLoggedAlarm("credential_unusable") })
+	for i, n := range c.Voters {
+		n.Kill()
+		copies[i]()
+		reboot(t, n)
+	}
+	each(c.Voters, start)
+	mustStayStopped(t, c)
+	if detail := c.Voters[0].AwaitOwnAlarm("notary_unreachable").GetDetail(); !strings.Contains(detail, "revoked") {
+		t.Errorf("its voter says %q", detail)
+	}
+}
+
+func TestAResumeThatWasInterruptedAfterOneNewNotaryIsRunAgain(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	receipt := mustSave(t, c, "pay Alice")
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	c.AwaitAlarm("", "notaries_lost")
+	a, b := spareNotary(c, "a-notary-2"), spareNotary(c, "b-notary-2")
+	c.Voters[0].Kill()
+	c.Voters[0].Start("--notary", a.Address) // The command's first step leaves it so.
+	c.Voters[0].AwaitOwnAlarm("voter_unproven")
+	cutPower(t, c.Voters[1:])
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+a.Address, "--notary", "b="+b.Address)...)
+	c.MustRun("status", "--wait")
+	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+}
+
+func TestAResetNotaryAndAnotherVotersLossWaitForTheOperatorAndLoseNothing(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	c.Voters[2].Kill()
+	receipt := mustSave(t, c, "pay Alice")
+	c.Voters[1].Kill()
+	c.Voters[1].Wipe()
+	resetNotary(t, c, c.Notaries[0])
+	each(c.Voters[1:], start)
+	c.AwaitAlarm("", "resume_needed")
+	mustBeStopped(t, c)
+	c.MustRun(resume("--no-witnesses")...)
+	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+}
