@@ -39,8 +39,11 @@ func StartRequest(cluster verify.ClusterID, newest notary.Binding, last Stamp) n
 
 // WithVerdict adds the answer to StartRequest to what Assess found. A disk with no bound key counts as notary.Unknown.
 // After any verdict but Recorded, the caller binds the new key to a new record. After Stale it first erases the disk's keys,
-// so that a crash cannot hide the loss.
-func (s Standing) WithVerdict(v notary.Verdict) Standing {
+// so that a crash cannot hide the loss. Unbound is as in Notarised, for the record that was asked.
+func (s Standing) WithVerdict(v notary.Verdict, unbound []verify.PublicKey) Standing {
+	if v == notary.Recorded && slices.Contains(unbound, s.Key) { // The last start ended before its mark named its new key.
+		v = notary.Unknown
+	}
 	switch {
 	case v == notary.Stale && !s.Lost:
 		return Standing{Cause: CauseStale, Floor: s.Floor, Lost: true}

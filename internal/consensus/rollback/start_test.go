@@ -106,8 +106,11 @@ func TestAStartTakesItsNotarysVerdict(t *testing.T) {
 		{kept, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {rebooted, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {damaged, notary.Stale, damaged},
 		{kept, notary.Unknown, Standing{Cause: CauseNewNotary}}, {rebooted, notary.Unknown, rebooted}, {damaged, notary.Unknown, damaged},
 	} {
-		if got := c.found.WithVerdict(c.verdict); !reflect.DeepEqual(got, c.want) {
+		if got := c.found.WithVerdict(c.verdict, []verify.PublicKey{{3}}); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%+v and verdict %d give %+v", c.found, c.verdict, got)
 		}
+	}
+	if got := kept.WithVerdict(notary.Recorded, []verify.PublicKey{kept.Key}); got.Cause != CauseNewNotary || got.Key == kept.Key {
+		t.Errorf("a key that is bound to another record than the one that was asked gives %+v", got)
 	}
 }

@@ -23,7 +23,8 @@ var (
 	accidentCount = flag.Int("accidents", 8, "how many accidents TestNoAccidentLosesAReceipt has")
 )
 
-// accidents harms a cluster under load. It has no learner and no archive, so only notaries and peers can find a voter out.
+// accidents harms a cluster under load. Under an odd seed it has no witness, so only notaries and peers can find a voter out.
+// Under an even one it has a learner, which must veto no true start.
 type accidents struct {
 	*testcluster.Cluster
 	t      *testing.T
@@ -36,7 +37,8 @@ type accidents struct {
 // Every accident is within the fault model, and is followed only by what the runbooks ask for.
 func TestNoAccidentLosesAReceipt(t *testing.T) {
 	t.Parallel()
-	a := &accidents{Cluster: startNotarized(t, testcluster.Options{}), t: t, random: rand.New(rand.NewPCG(*accidentSeed, 0)), images: map[*testcluster.Node][]func(){}}
+	c := startNotarized(t, testcluster.Options{Learners: int(1 - *accidentSeed%2)})
+	a := &accidents{Cluster: c, t: t, random: rand.New(rand.NewPCG(*accidentSeed, 0)), images: map[*testcluster.Node][]func(){}}
 	a.load = a.StartLoad()
 	kinds := []func(){
 		a.powerCut, a.powerCutsDuringTheStart, a.restoreVoters, a.restoreVoters, a.revertVoters, a.wipeVoters, a.restoreRegion,
@@ -48,7 +50,7 @@ func TestNoAccidentLosesAReceipt(t *testing.T) {
 		a.load.AwaitProgress()
 		a.MustRun("status", "--wait")
 	}
-	a.load.Finish(a.Voters...)
+	a.load.Finish(slices.Concat(a.Voters, a.Learners)...)
 }
 
 func (a *accidents) note(what string, nodes ...*testcluster.Node) {

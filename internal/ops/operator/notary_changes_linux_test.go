@@ -3,6 +3,7 @@ package operator_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -140,4 +141,30 @@ func TestAResetNotaryAndAnotherVotersLossWaitForTheOperatorAndLoseNothing(t *tes
 	mustBeStopped(t, c)
 	c.MustRun(resume("--no-witnesses")...)
 	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+}
+
+// The process ends after it has made its key under the new notary, and before its mark has stopped naming the old key.
+func TestAVoterThatCrashesAsItTakesANewNotaryStillGivesUpItsOldKey(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	b, next := c.Voters[1], spareNotary(c, "b-notary-2")
+	key := b.Status().GetVoter().GetKey()
+	each(c.Voters, (*testcluster.Node).Kill)
+	oldMark := b.CopyWithMemory()
+	b.Start("--notary", next.Address)
+	b.AwaitOwnAlarm("voter_unproven")
+	b.Kill()
+	newDisk := testcluster.RawCopy(t, b.DataDir)
+	oldMark()
+	newDisk()
+
+	b.Start("--notary", next.Address)
+	c.Voters[0].Start()
+	c.Voters[2].Start()
+	b.AwaitReady()
+	if slices.Equal(key, b.Status().GetVoter().GetKey()) {
+		t.Fatal("it votes under the key that is bound to its old notary")
+	}
+	c.MustRun("status", "--wait")
+	mustUse(t, b, next)
 }
