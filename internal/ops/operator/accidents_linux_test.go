@@ -65,7 +65,9 @@ func (a *accidents) some(nodes []*testcluster.Node) []*testcluster.Node {
 	return nodes[:1+a.random.IntN(len(nodes))]
 }
 
-func (a *accidents) dawdle(most time.Duration) { time.Sleep(time.Duration(a.random.Int64N(int64(most)))) }
+func (a *accidents) dawdle(most time.Duration) {
+	time.Sleep(time.Duration(a.random.Int64N(int64(most))))
+}
 
 // perhapsCutPower takes everything down before the cluster has got over an accident.
 func (a *accidents) perhapsCutPower() {
