@@ -46,14 +46,14 @@ func (f *facts) neverShrinks(v *Verdict) {
 		ofState := largestBefore(calls, func(c *record.Call) uint64 {
 			if e := c.Answer.Entry; e != nil && e.Kind == record.KindCommand {
 				return e.Index + 1
-			} else if ofConfirmedState(c) {
+			} else if f.ofConfirmedState(c) {
 				return c.Answer.Verified.Index
 			}
 			return 0
 		})
 		for _, c := range calls {
 			exposed := ofLog(c.Start)
-			if ofConfirmedState(c) {
+			if f.ofConfirmedState(c) {
 				exposed = ofState(c.Start)
 			}
 			v.of(c, c.Answer.Verified.Index >= exposed, "it went back from %d to %d", exposed, c.Answer.Verified.Index)

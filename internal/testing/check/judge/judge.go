@@ -117,6 +117,7 @@ type facts struct {
 	indexOf       map[string]uint64 // the first entry of each client's id
 	ledger        *spec.Ledger
 	outcomes      []spec.Outcome
+	unattested    uint64                // the entries before the one that puts rules 4 in force
 	savedBefore   func(at int64) uint64 // the entries up to the last that had a receipt by then
 
 	founding  int         // the successor's first epoch, or 0
@@ -146,6 +147,9 @@ func gather(r *record.Record) (*facts, error) {
 		f.tree.Add(f.leaves[i])
 		f.results.Add(spec.ResultLeaf(e))
 		f.outcomes = append(f.outcomes, f.ledger.Apply(e))
+		if f.ledger.Version() < 4 {
+			f.unattested++
+		}
 		if _, seen := f.indexOf[e.ID]; !seen && fromClient(e) {
 			f.indexOf[e.ID] = e.Index
 		}

@@ -195,6 +195,20 @@ var breaches = []breach{
 	{"P2 one root", "a final log that is not certified", func(s sample) { s.Log = append(s.Log, s.Log[0]) }},
 	{"P2 one entry", "another attachment", func(s sample) { s.last(record.GetEntry, hasEntry).Answer.Entry.Attachment = []byte("x") }},
 	{"P3 a prefix", "a step back", func(s sample) { s.repeat(s.balance()).Answer.Verified.Index-- }},
+	{"P3 a prefix", "a balance from before a result", func(s sample) {
+		c := s.repeat(s.last(record.GetEntry, func(c *record.Call) bool {
+			return c.Node.Learner && hasEntry(c) && c.Answer.Entry.Kind == record.KindCommand
+		}))
+		s.Calls = []*record.Call{c}
+		later := s.repeat(c)
+		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{Index: c.Answer.Entry.Index}}
+	}},
+	{"P3 a prefix", "a balance behind the log before rules 4", func(s sample) {
+		c := s.repeat(s.balance())
+		c.Method, c.Answer, s.Calls = record.GetCertificate, record.Answer{Verified: &record.Verified{Index: 1}}, []*record.Call{c}
+		later := s.repeat(c)
+		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{}}
+	}},
 	{"P3 a tail", "a gap", func(s sample) { s.last(record.Tail, hasEntry).Request.From-- }},
 	{"P4 handovers", "a missing one", func(s sample) { s.Handovers = s.Handovers[:len(s.Handovers)-1] }},
 	{"P4 handovers", "a skipped one", func(s sample) { s.Handovers = s.Handovers[1:] }},

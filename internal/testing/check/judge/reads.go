@@ -10,8 +10,10 @@ import (
 )
 
 // ofConfirmedState is true of the reads that are answered from the newest state on which two voters agree, which may trail the node's log.
-func ofConfirmedState(c *record.Call) bool {
-	return slices.Contains([]string{record.GetBalance, record.GetHistory, record.GetHold, record.GetMandate}, c.Method) && !c.Request.Prove && !c.Request.ProveResults
+// Before rules 4 there are none.
+func (f *facts) ofConfirmedState(c *record.Call) bool {
+	return slices.Contains([]string{record.GetBalance, record.GetHistory, record.GetHold, record.GetMandate}, c.Method) &&
+		!c.Request.Prove && !c.Request.ProveResults && c.Answer.Verified.Index > f.unattested
 }
 
 // fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.
@@ -22,7 +24,7 @@ func (f *facts) fitsIndex(v *Verdict) {
 		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate}, c.Method) {
 			tail := f.tails[c.Answer.Certificate]
 			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
-			fits = fits && (exact || ofConfirmedState(c) && tail.Size >= at.Index && tail.Time >= at.LogTimeMs)
+			fits = fits && (exact || f.ofConfirmedState(c) && tail.Size >= at.Index && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
 			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)

@@ -70,7 +70,7 @@ func (a *answers) checkBounds(read *record.Read) {
 }
 
 // checkNeverShrinks is P3: no answer states less than one that was complete before it was asked for.
-// Balances and histories are of the confirmed state, which may trail the log, so only their own kind bounds them.
+// Balances and histories are of the confirmed state, which may trail the log, so only their own kind and commands' results bound them.
 func (a *answers) checkNeverShrinks(all []*record.Read) {
 	bySent, byEnded := slices.Clone(all), slices.Clone(all)
 	slices.SortFunc(bySent, func(x, y *record.Read) int { return cmp.Compare(x.Sent, y.Sent) })
@@ -81,6 +81,8 @@ func (a *answers) checkNeverShrinks(all []*record.Read) {
 			done := byEnded[0]
 			if ofLog[done.Node] = max(ofLog[done.Node], done.Size); !showsEntry(done) {
 				ofState[done.Node] = max(ofState[done.Node], done.Size)
+			} else if done.WithResult {
+				ofState[done.Node] = max(ofState[done.Node], done.Subject+1)
 			}
 		}
 		exposed := ofState[read.Node]

@@ -150,9 +150,10 @@ func (j *judge) summarise() *record.Part {
 // timeReads summarises the scenario's reads. A read that timed out counts as slower than
 // any other; one that was refused has no latency, and shows as offered but not answered.
 func timeReads(rec *record.Record, part *record.Part) {
+	part.Reads.FirstUnanswered = rec.FirstUnanswered
 	for i := range rec.Reads {
 		read := &rec.Reads[i]
-		if read.Reason != record.Traffic && read.Reason != record.OwnWrite {
+		if !read.Offered() {
 			continue
 		}
 		part.Reads.Offered++

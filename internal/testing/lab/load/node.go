@@ -11,6 +11,7 @@ import (
 	"tally/client"
 	"tally/internal/base/wait"
 	"tally/internal/testing/lab/record"
+	"tally/verify"
 )
 
 const (
@@ -80,7 +81,7 @@ func (w *Workload) ask(ctx context.Context, n *node, read record.Read) record.Re
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Node, read.Sent = n.number, w.clock.now()
-	value, verified, err := w.fetch(ctx, n.reader, read)
+	value, verified, err := w.fetch(ctx, n.reader, &read)
 	read.Ended = w.clock.now()
 	if err == nil || errors.Is(err, client.ErrNotFound) {
 		read.Answered, read.Found = true, err == nil
@@ -88,17 +89,29 @@ func (w *Workload) ask(ctx context.Context, n *node, read record.Read) record.Re
 		raise(&n.size, read.Size)
 	} else {
 		read.TimedOut = ctx.Err() != nil
-		w.noteError(record.NeverWrong, fmt.Errorf("%s %d on %s: %w", read.Question, read.Subject, n.name, err))
+		err = fmt.Errorf("%s %d on %s: %w", read.Question, read.Subject, n.name, err)
+		if w.noteError(record.NeverWrong, err); read.Offered() {
+			w.noteUnanswered(read.Sent, err)
+		}
 	}
 	n.keep(read)
 	return read
 }
 
-func (w *Workload) fetch(ctx context.Context, reader *client.Reader, read record.Read) (record.Digest, client.Verified, error) {
+func (w *Workload) noteUnanswered(sent time.Duration, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.rec.FirstUnanswered == "" {
+		w.rec.FirstUnanswered = fmt.Sprintf("at %v, %v", sent.Round(time.Millisecond), err)
+	}
+}
+
+func (w *Workload) fetch(ctx context.Context, reader *client.Reader, read *record.Read) (record.Digest, client.Verified, error) {
 	fresh := client.Freshness{MinIndex: read.MinSize}
 	switch read.Question {
 	case record.AskEntry:
 		found, err := reader.Entry(ctx, read.Subject, fresh)
+		read.WithResult = err == nil && found.Entry.Kind == verify.KindCommand
 		return record.Short(found.Entry.Leaf()), found.Verified, err
 	case record.AskProof:
 		proof, err := reader.ProveInclusion(ctx, read.Subject, fresh)

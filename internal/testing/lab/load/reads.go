@@ -62,7 +62,7 @@ func (w *Workload) startRead(ctx context.Context, n *node, read record.Read) {
 	}
 	w.readers.Go(func() {
 		defer n.inFlight.Add(-1)
-		w.ask(ctx, n, read)
+		w.ask(context.WithoutCancel(ctx), n, read) // The end of the load must not count against the last reads.
 	})
 }
 
@@ -92,7 +92,7 @@ func (w *Workload) readOwnWrite(ctx context.Context, account, index uint64) {
 	if read.Question == record.AskEntry || read.Question == record.AskProof {
 		read.Subject = index
 	}
-	w.startRead(context.WithoutCancel(ctx), w.learners[random.IntN(len(w.learners))], read)
+	w.startRead(ctx, w.learners[random.IntN(len(w.learners))], read)
 }
 
 // stride spaces the entries whose staleness is measured. Each costs a read on every learner,

@@ -67,6 +67,8 @@ type Holder struct {
 type ReadCounts struct {
 	Offered  int64 `json:"offered"`
 	Answered int64 `json:"answered"`
+	// FirstUnanswered is the error of the first that failed.
+	FirstUnanswered string `json:"first_unanswered,omitempty"`
 }
 
 // MaxProbes bounds the entries whose staleness a run measures, and so the size of a learner's Part.

@@ -35,6 +35,8 @@ type Record struct {
 	Nodes    []string
 	Reads    []Read
 	Learners []Progress
+	// FirstUnanswered is why the first of the scenario's reads to fail did so.
+	FirstUnanswered string
 	// Certificates holds each distinct certificate that came with a receipt or a proof.
 	Certificates map[verify.Certificate]time.Duration
 	// Handovers holds the proofs of membership changes that each learner gave at the end.
@@ -121,7 +123,12 @@ type Read struct {
 	Answered, TimedOut bool
 	// Found is false if the node answered that there is no such account or entry.
 	Found bool
+	// WithResult says that the entry came with a command's result.
+	WithResult bool
 }
+
+// Offered reports whether the read is one of the scenario's, and not the lab's own.
+func (r *Read) Offered() bool { return r.Reason == Traffic || r.Reason == OwnWrite }
 
 // Entry is one entry of the log as it was read back after the load.
 type Entry struct {

@@ -21,6 +21,9 @@ func (r *Report) Print(w io.Writer) error {
 	for _, kind := range slices.Sorted(maps.Keys(r.Unsaved)) {
 		fmt.Fprintf(&text, "  no receipt, %s: %d\n", kind, r.Unsaved[kind])
 	}
+	if why := r.Reads.FirstUnanswered; why != "" {
+		fmt.Fprintf(&text, "  the first read with no answer: %s\n", why)
+	}
 	r.printSpreads(&text)
 	r.printEvents(&text)
 	r.printResources(&text)

@@ -133,6 +133,7 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 		confirmWait.Merge(part.ConfirmWait)
 		r.Reads.Offered += part.Reads.Offered
 		r.Reads.Answered += part.Reads.Answered
+		r.Reads.FirstUnanswered = cmp.Or(r.Reads.FirstUnanswered, part.Reads.FirstUnanswered)
 		learners = append(learners, part.Learners...)
 	}
 	lags := newLags(driver.Probes, learners)
