@@ -136,8 +136,9 @@ func TestARowThatHasMovedSinceIsFound(t *testing.T) {
 	b.Write(cells.Write{Slot: 2, Value: 22})
 	rows, _ := attestedRows(t, b, b.Tree.Size(), base, proof)
 	b.Write(cells.Write{Slot: 1}, cells.Write{Slot: 8, Value: 11})
-	b.Checkpoint()
+	next, _ := b.Checkpoint()
 	b.Write(cells.Write{Slot: 2}, cells.Write{Slot: 9, Value: 22}, cells.Write{Slot: 10, Value: 33})
+	b.Changes.Forget(next.Size) // A state hash is agreed while the read is under way.
 	for hint, value := range map[machine.Slot]uint64{8: 11, 9: 22, 10: 33} {
 		slot, found := rows.Find("left", hint, func(row []byte) bool { return cells.Value(row) == value })
 		if found != (value != 33) || found && uint64(slot) != value/11 {

@@ -135,25 +135,6 @@ func (c *Checkpoint) Row(table string, slot machine.Slot) []byte {
 	return row
 }
 
-// Find returns the slot of the row that matches. The hint is where the machine's own index has it now.
-// If it was elsewhere, its slot must have been written since, and only such slots are searched.
-func (c *Checkpoint) Find(table string, hint machine.Slot, match func(row []byte) bool) (machine.Slot, bool) {
-	if row := c.Row(table, hint); row != nil && match(row) {
-		return hint, true
-	}
-	t, found := c.table(table)
-	if !found {
-		return 0, false
-	}
-	row := make([]byte, t.Width)
-	for slot := range t.Overwritten() {
-		if t.Read(row, slot) == nil && match(row) {
-			return slot, true
-		}
-	}
-	return 0, false
-}
-
 // Prove returns a row with its proof.
 func (c *Checkpoint) Prove(table string, slot machine.Slot) (verify.RowProof, error) {
 	t, found := c.table(table)

@@ -10,13 +10,12 @@ import (
 // Recent is the spans that lead up to a size, newest first, as they stood there. It never changes.
 type Recent struct {
 	size     uint64
-	changes  *Changes
 	versions []*version
 }
 
 // At hashes the spans up to a size, back to the one that holds the index from, or as far as it has them.
 func (c *Changes) At(size, from uint64) Recent {
-	r := Recent{size: size, changes: c}
+	r := Recent{size: size}
 	for _, s := range c.stretches(size) {
 		if s.from >= size {
 			continue
@@ -66,26 +65,24 @@ func (r Rows) Row(table string, slot machine.Slot) []byte {
 	return r.base.Row(table, slot)
 }
 
-// Find is Checkpoint.Find at the rows' own size.
+// Find returns the slot of the row that matches. The hint is where the machine's own index has it now.
+// If it was elsewhere, its slot must have been written or added since the checkpoint, and only such slots are searched.
 func (r Rows) Find(table string, hint machine.Slot, match func(row []byte) bool) (machine.Slot, bool) {
-	if r.recent.changes == nil {
-		return r.base.Find(table, hint, match)
-	}
-	fits := func(slot machine.Slot) bool {
-		row := r.Row(table, slot)
-		return row != nil && match(row)
-	}
-	if fits(hint) {
+	if row := r.Row(table, hint); row != nil && match(row) {
 		return hint, true
 	}
-	for _, s := range r.recent.changes.stretches(r.recent.size) {
-		for c := range s.copies(r.recent.size, s.end) {
-			if s.tables[c.table].table.Name() == table && fits(c.slot) {
-				return c.slot, true
+	if t, found := r.base.table(table); found {
+		for slot := range t.Overwritten() {
+			if row := r.Row(table, slot); row != nil && match(row) {
+				return slot, true
 			}
 		}
 	}
-	return 0, false
+	for slot := r.base.Len(table); ; slot++ {
+		if row := r.Row(table, slot); row == nil || match(row) {
+			return slot, row != nil
+		}
+	}
 }
 
 // Prove returns a row with the proof that it is the newest. A slot that has never been used proves as an empty row.

@@ -279,7 +279,7 @@ func TestFindLooksWhereARowWas(t *testing.T) {
 	c := logtest.Must(l.Freeze(l.size))
 	testkit.Must(t, new(state.Hasher).Hash(c))
 	l.rows.Free(slot)
-	if got, found := c.Find("rows", 0, func(row []byte) bool { return bytes.HasPrefix(row, []byte("wanted")) }); !found || got != slot {
+	if got, found := c.Rows().Find("rows", 0, func(row []byte) bool { return bytes.HasPrefix(row, []byte("wanted")) }); !found || got != slot {
 		t.Errorf("got slot %d, %t; want %d", got, found, slot)
 	}
 }
