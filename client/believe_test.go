@@ -14,6 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
@@ -222,5 +223,32 @@ func TestALearnerCannotDenyWhatExists(t *testing.T) {
 				t.Errorf("%s under %+v, with no other node in reach: %v", name, fresh, err)
 			}
 		}
+	}
+}
+
+func TestWhatARetiredMembershipAttestedIsNotBelievedAndTheNodeIsAskedAgain(t *testing.T) {
+	b := startBank(t)
+	logtest.Must(b.admin.ProvedBalance(b.Context(), 10, barrier))
+	paid := logtest.Must(b.alice.Book(b.Context(), ledger.Transfer{From: 10, To: 20, Amount: 1}, ""))
+	l := new(liar).serve(t, b.Cluster, "learner") // It answers each request as it did the first time.
+	r := readerAt(t, b.Cluster, "admin", l.address)
+	logtest.Must(r.Balance(b.Context(), 10, paid.Fresh()))
+
+	next := b.AddNode("c2", pki.Voter)
+	next.Start()
+	b.MustRun("replace", "c", "--with", next.Address)
+	later := logtest.Must(b.alice.Book(b.Context(), ledger.Transfer{From: 10, To: 20, Amount: 1}, ""))
+	logtest.Must(r.Balance(b.Context(), 10, later.Fresh()))
+	if got, err := r.Balance(b.Context(), 10, paid.Fresh()); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("under the retired membership: %+v, %v", got, err)
+	}
+
+	l.lie(func(m proto.Message) { // It catches up after one more balance.
+		if _, is := m.(*tallyv1.GetBalanceResponse); is {
+			clear(l.honest)
+		}
+	})
+	if got, err := r.Balance(b.Context(), 10, paid.Fresh()); err != nil || got.Balance != 98 {
+		t.Errorf("from a node that is behind for a moment: %+v, %v", got, err)
 	}
 }

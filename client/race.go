@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tally/internal/base/wait"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	readHedgeDelay = 250 * time.Millisecond
 	// slowLineDelay takes its place while a long answer is coming down the line, which a copy would only slow. It doubles with each copy.
 	slowLineDelay = 5 * time.Second
+	// handoverGrace is how long the nodes have to reach a membership that this process has heard of first. The feed takes some milliseconds.
+	handoverGrace = time.Second
 )
 
 // reading is one node's part in a read.
@@ -20,7 +24,7 @@ type reading[T any] = func(context.Context, *node) (T, error)
 
 // ask runs a read against the reader's nodes, and returns the first settled answer.
 func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
-	for {
+	for began := time.Now(); ; {
 		own, start := r.candidates(), int(r.favourite.Load())
 		value, place, err := race(ctx, r, course{own, start, r.otherVoters}, read)
 		if place != start && place < len(own) && answered(err) {
@@ -31,7 +35,11 @@ func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 			_, _ = r.askHandovers(asking, own, 0)
 			cancel()
 		}
-		if settled(err) || slices.Equal(own, r.candidates()) {
+		if settled(err) {
+			return value, err
+		}
+		catchingUp := errors.Is(err, errBehind) && time.Since(began) < handoverGrace
+		if slices.Equal(own, r.candidates()) && (!catchingUp || !wait.Sleep(ctx, handoverGrace/20)) {
 			return value, err
 		}
 	}
