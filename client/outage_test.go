@@ -56,11 +56,11 @@ func TestALearnerThatIsCutOffAnswersFromItsLastProvedState(t *testing.T) {
 		c.MustFail(code, append(append(read, at...), "--unproved"), "on the word of "+learner.Address)
 	}
 
-	// After a restart it has only its state hash, which may be from before the payment.
+	// Another host may have shown more under its name meanwhile, so after a restart it needs a barrier (R12).
 	learner.Stop()
 	learner.Start()
 	learner.Status()
-	if got, err := c.Client("admin", learner).Balance(c.Context(), 2, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) && (err != nil || got.Balance != 5) {
+	if got, err := c.Client("admin", learner).Balance(c.Context(), 2, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("the balance after a restart: %+v, %v", got, err)
 	}
 }

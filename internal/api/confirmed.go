@@ -106,9 +106,10 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 		return evidence{}, nil
 	}
 	switch hashed, err := r.Replica.StateProof(); {
-	case err == nil && index < hashed.State.Size && prove == proveNothing:
-		return evidence{}, nil
 	case err == nil && index < hashed.State.Size:
+		if r.shown.raise(index + 1); prove == proveNothing {
+			return evidence{}, nil
+		}
 		return evidence{state: proofpb.FromState(hashed)}, nil
 	case err != nil && !errors.Is(err, replica.ErrNoStateHash):
 		return evidence{}, failure(err)
@@ -125,7 +126,7 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 	if !same() {
 		return evidence{}, failure(errContradicted)
 	}
-	if raise(&r.shown.results, index+1); prove != proveNewest {
+	if r.shown.raise(index + 1); prove != proveNewest {
 		return evidence{}, nil
 	}
 	by, err := r.evidenceOf(c)
@@ -160,6 +161,7 @@ func (r reading) confirmView(ctx context.Context, same func() bool) error {
 	if c.Release(); !same() {
 		return failure(errContradicted)
 	}
+	r.shown.raise(min(c.Size, r.view.Size))
 	return nil
 }
 
@@ -189,63 +191,37 @@ func (r reading) standsSince(c *replica.Confirmed) bool {
 	}) == nil
 }
 
-// shown keeps a node's confirmed answers from going back (P3), as they would when a restart or a new membership leaves it only a state hash.
-type shown struct {
-	rows    atomic.Uint64 // the largest size at which it has shown rows
-	results atomic.Uint64 // past the newest result that it has shown. Rows may be confirmed a little later.
-	epoch   atomic.Uint64 // that of the last answer from rows, plus one
-}
+// shown is the most entries that a confirmed answer of this process has reflected. It keeps balances from going back (P3),
+// as they would when a new membership leaves the node only a state hash, or when rows are confirmed later than results.
+type shown struct{ size atomic.Uint64 }
 
-func raise(size *atomic.Uint64, to uint64) {
-	for old := size.Load(); old < to && !size.CompareAndSwap(old, to); {
-		old = size.Load()
+func (s *shown) raise(to uint64) {
+	for old := s.size.Load(); old < to && !s.size.CompareAndSwap(old, to); {
+		old = s.size.Load()
 	}
 }
 
 // floor is the most that the node may have shown before a read began: in this process, in an earlier one, or under earlier rules.
-func (s *shown) floor(ctx context.Context, v *replica.View) uint64 {
-	floor := max(s.rows.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
-	if !framedrpc.IsQuick(ctx) { // or steady has seen to the results
-		floor = max(floor, s.results.Load())
-	}
+func (s *shown) floor(v *replica.View) uint64 {
+	floor := max(s.size.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
 	return min(floor, v.Size) // What is past the view was shown to a read that ran beside this one.
 }
 
-func (s *shown) noteRows(size uint64, v *replica.View) {
-	raise(&s.rows, size)
-	if epoch := uint64(v.Certificate.Epoch) + 1; s.epoch.Load() != epoch {
-		s.epoch.Store(epoch)
-	}
-}
-
-// steady reports whether a read with no freshness will find its state without waiting.
-func (s *shown) steady(v *replica.View) bool {
-	return !hasAttestations(v) || s.epoch.Load() == uint64(v.Certificate.Epoch)+1 && s.results.Load() <= s.rows.Load()
-}
-
 // confirmRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
-func (r *reading) confirmRows(ctx context.Context, least uint64, prove proving) (*replica.Confirmed, error) {
-	floor := r.shown.floor(ctx, r.view)
+func (r *reading) confirmRows(ctx context.Context, least uint64) (*replica.Confirmed, error) {
+	needed := max(least, r.fresh.MinSize, r.shown.floor(r.view), 1)
 	c, err := r.Replica.ConfirmedRows(ctx, 0)
-	asked := max(least, r.fresh.MinSize)
 	if r.fresh.Barrier || err == nil && r.tooStale(c) {
-		asked = max(asked, r.view.Size)
+		needed = max(needed, r.view.Size)
 	}
-	needed := max(asked, floor, 1)
-	switch {
-	case err != nil:
-	case c.Size >= needed:
+	if err == nil && c.Size >= needed {
 		return r.answerFor(c), nil
-	// The rows are still those of the view. But a proof shows only the state hash's own size.
-	case needed <= r.view.Size && (prove == proveNothing || c.Size >= asked) && r.standsSince(c):
-		r.shown.noteRows(r.view.Size, r.view)
-		return c, nil
-	default:
+	}
+	if err == nil {
 		c.Release()
 	}
-	if framedrpc.IsQuick(ctx) { // It holds up its whole connection.
-		r.shown.epoch.Store(0)
-		return nil, unconfirmed(needed, replica.ErrNoStateHash)
+	if framedrpc.IsQuick(ctx) {
+		return nil, framedrpc.ErrWouldWait
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
@@ -262,7 +238,7 @@ func (r reading) tooStale(c *replica.Confirmed) bool {
 }
 
 func (r *reading) answerFor(c *replica.Confirmed) *replica.Confirmed {
-	r.shown.noteRows(c.Size, r.view)
+	r.shown.raise(c.Size)
 	r.confirmed = &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
 	if c.Size >= r.view.Size { // An idle log has a later time than its entries.
 		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)

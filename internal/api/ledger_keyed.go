@@ -70,7 +70,7 @@ func readKeyed[A ledger.Answers](ctx context.Context, r *reading, attest bool, q
 	answer A, found bool, _ *tallyv1.KeyProof, _ error,
 ) {
 	if prove := attestOr(attest, proveNothing); r.attests(prove) || r.confirms() {
-		c, err := r.confirmRows(ctx, 0, prove)
+		c, err := r.confirmRows(ctx, 0)
 		if err != nil {
 			return answer, false, nil, err
 		}

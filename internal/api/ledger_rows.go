@@ -31,11 +31,12 @@ func (r *rowReader) account(number uint64, now ledger.Location) (*tallyv1.Accoun
 	// Accounts never move, so one whose slot existed was open then.
 	if now.Open && r.rows.Row(ledger.AccountsTable, now.Slot) != nil {
 		account, err := ledger.Rows(r.read).Account(now.Slot)
+		if err == nil && account.Number != number {
+			err = fmt.Errorf("this node cannot find the row of account %d", number)
+		}
 		return proofpb.FromAccount(account), err
 	}
-	if !r.prove {
-		return nil, nil //nolint:nilnil // an absence is an answer
-	}
+	// The newest state is not confirmed, so even an absence that needs no proof must have its gap.
 	gap, found := r.rows.Find(ledger.GapsTable, now.Slot, func(row []byte) bool { return ledger.GapHas(row, number) })
 	if !found {
 		return nil, fmt.Errorf("this node cannot find the gap of account %d", number)

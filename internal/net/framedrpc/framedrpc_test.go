@@ -28,6 +28,9 @@ func echo() *connect.Server {
 		if text.GetValue() == "no" {
 			return connect.NewError(connect.CodePermissionDenied, "not you")
 		}
+		if IsQuick(ctx) && strings.Contains(text.GetValue(), ".") {
+			return ErrWouldWait
+		}
 		select {
 		case <-time.After(time.Duration(strings.Count(text.GetValue(), ".")) * time.Second):
 		case <-ctx.Done():
@@ -85,6 +88,21 @@ func TestCallsShareAConnectionUpToTheBound(t *testing.T) {
 			t.Errorf("a quick call past the bound: %v", err)
 		}
 		calls.Wait()
+	})
+}
+
+func TestAQuickCallThatMustWaitIsAnsweredAndHoldsUpNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := connectTo(t, func(conn net.Conn) { Serve(t.Context(), conn, echo(), saysNo) })
+		began, waited := time.Now(), make(chan error)
+		go func() { waited <- call("not yet..") }()
+		synctest.Wait()
+		if err := call("now"); err != nil || time.Since(began) > 0 {
+			t.Errorf("the call behind it, after %v: %v", time.Since(began), err)
+		}
+		if err := <-waited; err != nil {
+			t.Error(err)
+		}
 	})
 }
 

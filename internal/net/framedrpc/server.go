@@ -29,9 +29,12 @@ const (
 	maxIdle        = time.Minute
 )
 
-// Quick reports whether a call is sure to be answered in a moment. Such calls run one after another
+// Quick reports whether a call can most likely be answered in a moment. Such calls run one after another
 // on the goroutine that reads them, and those that arrived together are answered in one write.
 type Quick func(procedure string, request []byte) bool
+
+// ErrWouldWait is what a handler returns, in place of waiting, if its call [IsQuick]. The call then starts again as any other.
+var ErrWouldWait = connect.NewError(connect.CodeUnavailable, "the call would have to wait")
 
 type quickKey struct{}
 
@@ -95,9 +98,7 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 		s.respond(tag, nil, nil)
 	case !s.unary[procedure]:
 		s.respond(tag, nil, connect.Errorf(connect.CodeUnimplemented, "this node has no call %.100q", procedure))
-	case s.quick(procedure, request):
-		err := s.rpc.Call(s.quickCtx, procedure, nil, call)
-		s.respond(tag, call.response, err)
+	case s.quick(procedure, request) && s.answerAtOnce(tag, procedure, call):
 	case s.calls.Load() == maxCalls:
 		s.respond(tag, nil, connect.Errorf(connect.CodeResourceExhausted, "%d calls are in progress on this connection", maxCalls))
 	default:
@@ -124,6 +125,15 @@ func (s *server) start(tag uint64, procedure string, request []byte) {
 			s.out.awaitRoom(maxUnsent) // until then the call pays for a small answer
 		})
 	}
+}
+
+func (s *server) answerAtOnce(tag uint64, procedure string, call *serverCall) (answered bool) {
+	err := s.rpc.Call(s.quickCtx, procedure, nil, call)
+	if errors.Is(err, ErrWouldWait) {
+		return false
+	}
+	s.respond(tag, call.response, err)
+	return true
 }
 
 func (s *server) respond(tag uint64, body []byte, err error) {
