@@ -191,7 +191,7 @@ func (r reading) standsSince(c *replica.Confirmed) bool {
 	}) == nil
 }
 
-// shown is the most entries that a confirmed answer of this process has reflected. It keeps balances from going back (P3),
+// shown is the most entries that a receipt or a confirmed answer of this process has reflected. It keeps balances from going back (P3),
 // as they would when a new membership leaves the node only a state hash, or when rows are confirmed later than results.
 type shown struct{ size atomic.Uint64 }
 

@@ -191,3 +191,17 @@ func TestAPageOfHistoryIsWholeThoughItsNodeStalls(t *testing.T) {
 	stalled.Store(true)
 	testkit.Must(t, all.Wait())
 }
+
+func TestAReadAtTheVoterThatGaveTheReceiptSeesTheCommand(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	post := ledgerPoster(t, c)
+	c.MustRun("open", "1", "--issuing", "--owner", "poster")
+	c.MustRun("open", "2", "--owner", "poster")
+	for paid := 1; paid <= 20; paid++ {
+		post("Transfer", `{ID, "from": 1, "to": 2, "amount": 1}`)
+		if answer := strings.ReplaceAll(post("GetBalance", `{"account": 2}`), " ", ""); !strings.Contains(answer, fmt.Sprintf(`"balance":"%d"`, paid)) {
+			t.Fatalf("after %d payments: %s", paid, answer)
+		}
+	}
+}
