@@ -161,7 +161,9 @@ func TestFollowsEveryVoterBeingReplaced(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	ctx, admin := c.Context(), c.Client("admin")
 	early := logtest.Must(admin.Submit(ctx, note("before")))
-	files := [][]byte{logtest.Must(json.Marshal(logtest.Must(admin.Trust().Evidence(logtest.Must(admin.Entry(ctx, early.Index, early.Fresh())).Record))))}
+	bare := logtest.Must(admin.Entry(ctx, early.Index, early.Fresh())).Record
+	bare.State, bare.ResultProof = nil, nil // A state hash may have passed it by now, and this file is to be one without.
+	files := [][]byte{logtest.Must(json.Marshal(logtest.Must(admin.Trust().Evidence(bare))))}
 	load := startLoad(ctx, t, admin)
 	for _, old := range c.Voters {
 		next := c.AddNode(old.Name+"2", pki.Voter)
