@@ -7,6 +7,7 @@ import "time"
 // Under Config.InOrder the router holds to that:
 //
 //   - A new home gets every unsaved command, oldest first. So does the same home after a refusal, once it has answered all that it has.
+//   - Until then, what home is sent is one series, of which it takes nothing behind a command that it has refused.
 //   - Only the oldest unsaved command is raced, and voters get no trials.
 
 // sequence is the calls of such a router, from the oldest without a receipt on. It is nil in any other.
@@ -34,13 +35,25 @@ func (s *sequence) note(k *call) {
 	}
 }
 
-// mayRace says whether a lone copy of a call could overtake nothing.
-func (s *sequence) mayRace(k *call) bool {
+// open reports whether a voter has a series that it would take more of, and begins one if it can.
+func (s *sequence) open(at *route) bool {
+	// What is still in flight behind a refusal is refused too, and must then go before anything newer.
+	if at.gap && at.inFlight > 0 {
+		return false
+	}
+	if at.gap || at.series == 0 {
+		at.gap, at.series, s.fed = false, at.series+1, nil
+	}
+	return true
+}
+
+// mayRace says whether a voter may be sent a lone copy of a call, which must overtake nothing.
+func (s *sequence) mayRace(k *call, at *route) bool {
 	if s == nil {
 		return true
 	}
 	s.trim()
-	return s.calls[0] == k
+	return s.calls[0] == k && s.open(at)
 }
 
 // putInOrder makes the queue what home needs next, and reports whether home may be sent it now.
@@ -49,8 +62,7 @@ func (r *router) putInOrder(now time.Time) bool {
 	if s == nil {
 		return true
 	}
-	// What is still in flight behind a refusal may be refused too, and must then go before anything newer.
-	if home.gap = home.gap && home.inFlight > 0; home.gap {
+	if !s.open(home) {
 		return false
 	}
 	if s.fed != home {

@@ -54,6 +54,8 @@ type modelVoter struct {
 	connection int
 	sequence   uint64
 	expected   uint64
+	series     uint64
+	broken     bool // it has refused a command of that series
 	received   int
 	pings      int
 }
@@ -152,14 +154,19 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 			}
 		})
 	}
+	if request.GetSeries() != v.series {
+		v.series, v.broken = request.GetSeries(), false
+	}
 	for _, command := range request.GetCommands() {
 		sequence := v.sequence
 		v.sequence++
 		v.received++
 		switch {
 		case v.unavailable:
+			v.broken = v.series != 0
 			reply(arrival, func() { w.router.refused(route, route.flight(sequence), ErrUnavailable, w.now) })
-		case v.perCommand > 0 && v.busyUntil.Sub(arrival) > v.longestQueue:
+		case v.broken, v.perCommand > 0 && v.busyUntil.Sub(arrival) > v.longestQueue:
+			v.broken = v.series != 0
 			reply(arrival, func() { w.router.refusedFull(route, route.flight(sequence), ErrFull, w.now) })
 		default:
 			v.busyUntil = later(v.busyUntil, arrival).Add(v.perCommand)
@@ -179,7 +186,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 func (w *world) kill(seat int, downtime time.Duration) {
 	v, route := w.voters[seat], w.router.routes[seat]
 	w.after(0, func() {
-		v.connection, v.sequence, v.expected = v.connection+1, 0, 0
+		v.connection, v.sequence, v.expected, v.series, v.broken = v.connection+1, 0, 0, 0, false
 		w.router.disconnected(route, errSilent, w.now)
 	})
 	w.after(downtime, func() { w.router.connected(route, w.now) })

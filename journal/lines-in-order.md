@@ -27,8 +27,29 @@ In the router's model, 40 seeds of eight faults each overtook 2,082 commands wit
 | The same | 1,000,000 | | 0 and 0 |
 | Quiet, 32 cores | 1,000,000 | | 0.93% once, and 0 eleven times |
 
+## A refusal in the middle
+
+The runs with 0.93%, and one with 0.32% and no freeze, left a guess: a voter refuses one command, and takes the next before the client hears of it. That costs one window.
+A small window makes that rarer, so it shrinks once lines queue for 50 ms. On the busy host, with no fault, the entries beyond the lines were 0.07 to 0.13% with that limit, nearly all the voters' own;
+0.05 and 1.6% with 250 ms; and 0.05 to 6.5% with none.
+
+`TestASeriesReachesTheVoterWithoutAGap` shows three ways to that gap in a voter's admission queue:
+
+| The refusal | Later commands that the voter got |
+|---|---|
+| The stream is over its credit | all 5 that came once there was room |
+| The voter is unavailable for one command that did not wait | all 12 |
+| The same for a batch that had waited | all 301 that waited or came behind it |
+
+The two runs themselves were not traced. Two more, with the client's refusals printed, 500,000 lines and 140 freezes, had no refusal and no `out_of_turn`.
+
+1. Never refuse such a stream as full. That leaves the voter that is unavailable for a moment. Not built.
+2. Close its connection at a refusal. The client would lose the receipts on their way, and come back to a benched voter. Not built.
+3. **Number the series.** A request names one, and after a refusal the voter refuses the rest of it. The client already waited for every answer after a refusal, and now takes the next number then.
+   An earlier voter ignores the field. Other streams pay one comparison for each request, and one for each stream in a batch.
+
+The first version took a new number only for the home voter. A voter that had once refused then refused every race, so a client never left a home that had stalled (`TestAVoterThatOnceRefusedACommandInOrderCanStillWinARace`).
+
 ## What is left
 
-A voter that is full can refuse one command and take the next before the client hears of it. That costs one window. It is the only gap that the reasoning above leaves, and the likely cause of the 0.93%, which was not traced. So it is of 0.32% in one run with no freeze, while the host was busy.
-So the window is kept no larger than the cluster needs: it shrinks once lines queue for 50 ms. On the busy host, with no fault, the entries beyond the lines were 0.07 to 0.13% with that limit, nearly all the voters' own;
-0.05 and 1.6% with 250 ms; and 0.05 to 6.5% with none. To close the gap, a voter would have to refuse the rest of such a stream after one refusal.
+Some refusals come after the voter has taken later commands: for a damaged checksum, or a full window of ids. Those still cost one window.

@@ -53,7 +53,9 @@ type Stream struct {
 	usual   int // a command's cost, smoothed
 	waiting []held
 	debt    int // see turns
+	inLine  bool
 	closed  bool
+	series  series
 }
 
 // held is a command that waits for its turn.
@@ -81,20 +83,25 @@ func (q *Queue) Call(name string, answer Answer) *Stream {
 func (s *Stream) Close() {
 	q := s.queue
 	q.mu.Lock()
-	dropped := s.waiting
 	if s.lasting && !s.closed {
 		q.streams--
 	}
-	s.waiting, s.closed = nil, true
-	for _, command := range dropped {
-		cost := voter.Cost(command.entry)
-		s.inHand, q.inHand = s.inHand-cost, q.inHand-cost
-		q.memory.Release(s.name, int64(cost))
-	}
+	s.closed = true
+	refused := s.dropWaiting(nil, voter.ErrUnavailable)
 	q.mu.Unlock()
-	for _, command := range dropped {
-		s.answer(command.sequence, refusals(1, voter.ErrUnavailable))
+	tell(refused)
+}
+
+// dropWaiting takes the commands that wait off the books, and appends their refusals. The caller holds the queue's lock.
+func (s *Stream) dropWaiting(refused []refusal, err error) []refusal {
+	for _, command := range s.waiting {
+		cost := voter.Cost(command.entry)
+		s.inHand, s.queue.inHand = s.inHand-cost, s.queue.inHand-cost
+		s.queue.memory.Release(s.name, int64(cost))
+		refused = append(refused, refusal{origin{stream: s, first: command.sequence, count: 1}, err})
 	}
+	s.waiting = nil
+	return refused
 }
 
 // Credit is how many commands the stream should have unanswered.
@@ -140,6 +147,8 @@ func (s *Stream) enqueue(command held) error {
 	switch {
 	case s.closed:
 		return voter.ErrUnavailable
+	case s.series.broken != nil:
+		return s.series.broken
 	case len(s.waiting) == 0:
 	case q.strain.overloaded(command.since) && command.since-s.waiting[0].since > maxWait,
 		s.inHand > s.credit(command.since)+maxOverdraft:
@@ -149,9 +158,7 @@ func (s *Stream) enqueue(command held) error {
 		return fmt.Errorf("%w: %w", voter.ErrFull, err)
 	}
 	s.book(1, cost, command.since)
-	if len(s.waiting) == 0 {
-		q.turns.join(s)
-	}
+	q.turns.join(s)
 	s.waiting = append(s.waiting, command)
 	return nil
 }

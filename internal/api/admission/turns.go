@@ -20,13 +20,17 @@ type caller struct {
 
 func (t *turns) waiting() bool { return len(t.callers) > 0 }
 
+// join gives a stream a place, unless it has one.
 func (t *turns) join(s *Stream) {
+	if s.inLine {
+		return
+	}
 	c := t.byName[s.name]
 	if c == nil {
 		c = &caller{name: s.name}
 		t.byName[s.name], t.callers = c, append(t.callers, c)
 	}
-	s.debt, c.fresh = 0, append(c.fresh, s)
+	s.debt, s.inLine, c.fresh = 0, true, append(c.fresh, s)
 }
 
 // next takes the command whose turn it is.
@@ -58,8 +62,8 @@ func (c *caller) next() (*Stream, held, bool) {
 		}
 		s := (*line)[0]
 		switch {
-		case len(s.waiting) == 0: // it was closed
-			*line = shift(*line)
+		case len(s.waiting) == 0: // they were dropped
+			*line, s.inLine = shift(*line), false
 		case s.debt >= quantum:
 			s.debt -= quantum
 			*line = shift(*line)
@@ -69,7 +73,7 @@ func (c *caller) next() (*Stream, held, bool) {
 			cost := voter.Cost(command.entry)
 			s.waiting, s.debt, c.debt = shift(s.waiting), s.debt+cost, c.debt+cost
 			if len(s.waiting) == 0 {
-				*line = shift(*line)
+				*line, s.inLine = shift(*line), false
 			}
 			return s, command, true
 		}

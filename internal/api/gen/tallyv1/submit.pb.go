@@ -197,8 +197,11 @@ type SubmitStreamRequest struct {
 	Expect [][]byte `protobuf:"bytes,4,rep,name=expect,proto3" json:"expect,omitempty"`
 	// Asks for a Confirmation after each of those receipts.
 	ConfirmExpected bool `protobuf:"varint,5,opt,name=confirm_expected,json=confirmExpected,proto3" json:"confirm_expected,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not zero, the commands belong to a series, in which none should overtake another. Once the voter has refused one that may be
+	// sent again, it refuses the later ones as full. Change the number only when no command of the stream is unanswered.
+	Series        uint64 `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamRequest) Reset() {
@@ -264,6 +267,13 @@ func (x *SubmitStreamRequest) GetConfirmExpected() bool {
 		return x.ConfirmExpected
 	}
 	return false
+}
+
+func (x *SubmitStreamRequest) GetSeries() uint64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
 }
 
 type SubmitStreamResponse struct {
@@ -588,13 +598,14 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06opaque\x18\x04 \x01(\bR\x06opaque\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x18\n" +
-	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"\xb1\x01\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"\xc9\x01\n" +
 	"\x13SubmitStreamRequest\x12-\n" +
 	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06expect\x18\x04 \x03(\fR\x06expect\x12)\n" +
-	"\x10confirm_expected\x18\x05 \x01(\bR\x0fconfirmExpected\"\xd7\x02\n" +
+	"\x10confirm_expected\x18\x05 \x01(\bR\x0fconfirmExpected\x12\x16\n" +
+	"\x06series\x18\x06 \x01(\x04R\x06series\"\xd7\x02\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +

@@ -131,6 +131,11 @@ func (m *SubmitStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Series != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Series))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ConfirmExpected {
 		i--
 		if m.ConfirmExpected {
@@ -620,6 +625,9 @@ func (m *SubmitStreamRequest) SizeVT() (n int) {
 	if m.ConfirmExpected {
 		n += 2
 	}
+	if m.Series != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Series))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1099,6 +1107,25 @@ func (m *SubmitStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConfirmExpected = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Series", wireType)
+			}
+			m.Series = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Series |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
