@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -159,30 +160,35 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 			return shown, err
 		},
 	} {
-		var honest proto.Message
+		ctx = b.Context()                                  // Each kind of answer has its own patience.
+		var captured, served atomic.Pointer[proto.Message] // A request that the reader has given up may still be answered.
+		keep := func(to *atomic.Pointer[proto.Message], m proto.Message) { to.Store(new(proto.Clone(m))) }
 		var truth any
 		var absent error
-		for honest == nil {
+		for captured.Load() == nil {
 			order = ledger.Reference{Text: client.NewID().String(), Date: day}
 			booked = logtest.Must(b.alice.Book(ctx, ledger.Referenced{Reference: order, Command: ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Hour}}, "memo"))
 			index := booked.Index
 			l.lie(func(m proto.Message) {
 				if onlyAttested(m, index) {
-					honest = proto.Clone(m)
+					keep(&captured, m)
 				}
 			})
 			if truth, absent = read(); absent != nil && !errors.Is(absent, client.ErrNotFound) {
 				t.Fatalf("%s: %v", name, absent)
 			}
 		}
+		honest := *captured.Load()
+		keep(&served, honest)
 		l.lie(func(m proto.Message) {
-			if m.ProtoReflect().Descriptor() == honest.ProtoReflect().Descriptor() {
+			if answer := *served.Load(); m.ProtoReflect().Descriptor() == answer.ProtoReflect().Descriptor() {
 				proto.Reset(m)
-				proto.Merge(m, honest)
+				proto.Merge(m, answer)
 			}
 		})
 		var refused int
 		for field := range nearMisses(honest.ProtoReflect(), "") {
+			keep(&served, honest)
 			switch got, err := read(); {
 			case errors.Is(err, client.ErrUnverified), errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnproved):
 				refused++
@@ -190,6 +196,7 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 				t.Errorf("%s with %s changed: %.300v, %v; the truth is %.300v", name, field, got, err, truth)
 			}
 		}
+		keep(&served, honest)
 		if got, err := read(); got != truth || refused < 50 {
 			t.Errorf("%s: %d were refused, and the honest answer then gave %v, %v", name, refused, got, err)
 		}
