@@ -111,6 +111,35 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 The tests of standby connections, pulses, courtesy, gathering and slots went with those mechanisms. So did those of zeros ahead of the log,
 disk turns, hand-written parsers, the signature tables, the goroutine crew, and lenders from before 536a348.
 
+## The tests of files and the ledger, since 9981875a
+
+About 110 tests went with ids, progress files, the planner and the old search of histories. The command's tests of files were read nearly in full, and the planner's, the progress file's and the search's unit tests only by name.
+Each story of a double payment was held against the new code, and [several paid twice](testing-payments.md).
+
+| then | now | verdict |
+|---|---|---|
+| `TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash` | The same, with senders as processes | As strict: same file, faults and checks |
+| `TestAFileIsFinishedAfterItsIDsAndEntriesAreGone` | SIGKILL, and all is pruned | Stricter |
+| `TestASuccessorFinishesAProgressFileAndSendsAgainWhatItLost` | `TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost` | Stricter: 30,002 lines for 2, and money |
+| `TestAClerkWhoFollowsTheAdvicePaysEachBillOnce` | `TestACarelessClerkPaysEachBillOnce`, `TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce` | Stricter in stories, lies and voter faults. **Milder** in that no random story has a successor or forgets references; each has a test of its own. |
+| The three slow lines | `client_bulk_line_test.go` | As strict: same speeds, patience and lengths |
+| `TestASearchWaitsForHistoriesThatAreStillArriving` | Deleted, and back as `TestAFileWaitsForHistoriesThatAreStillArriving` | As strict. It failed, and the product was mended. |
+| `TestPaymentsAreLookedForInTheArchive`, `TestPrunedHistoriesDoNotMakeAFileWaitForAPausedVoter` | The first was deleted, and the second's file read no history | Were milder. `TestAPaymentFromBeforeTheUpgradeIsFoundInTheArchiveThoughAVoterIsPaused` has both. |
+| `TestOnlyAnOpenWithTheMemoOfAClaimIsTakenForOne` | Deleted with its rule | Was milder. The rule is back, and `TestNoEarlierReleaseSendsAgainWhatABatchHasPaid` runs the real programs. |
+| `TestAListOfOverlapsIsWholeOrSaysThatItIsNot` | Deleted, and back as `TestAListOfPaidLinesIsWholeOrSaysThatItIsNot` | As strict. It failed, and the product was mended. |
+| `TestAFileAsksWhereItCanReadNeitherAccountUnlessItsLinesAreNamed` | Deleted | On purpose: the ledger's notes need no right to read. Before the upgrade it is a limit. |
+| payments-5 | A line of a version 3 file stood for one by id | Was milder. It has both now. |
+| wallets-7 | It counted entries, which a sender of one line at a time would pass | Was milder. `TestRefusedLinesTakeFewRoundTrips` counts round trips. |
+| runners-3 | `TestAFileWhoseNewIDsHaveExpiredFailsAndNamesTheClock` | **Milder:** no clock is really slow. |
+| `TestMoneyIsKeptAndARestoredNodeAgrees`, `TestEachNameIsBounded` | They stopped at version 3 | Were milder, since they no longer ran the newest version. They run both now. |
+| The ledger's tests of version 3's files | They name that version | As strict |
+| porters-9 | `TestAPostOfAVoidHoldPaysNoOtherHold` | Stricter: same faults, three posts for one, and returns |
+| payments-7 | A passing test | Unchanged |
+| ledger-2, K23 | `limits_test.go` | No fix. They now assert the limits that the manual states. |
+| A cut in a last row's time, down to its day | Accepted | On purpose. It changes a reference's date, which stops the whole file later and pays nothing twice. |
+| `TestALinePastItsFilesEndIsNeverShownAsBooked` | `denied` for `invalid` after the upgrade | As strict |
+| The checker's traffic | 3 in 4 settlements by reference, for 1 in 2 | As strict, since a new hold answers only to that |
+
 ## Changes to the lab that move its figures
 
 None changes what the judge demands, and latency still counts from the time at which a command was due. But each improves a figure with no change to the product,

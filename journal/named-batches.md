@@ -75,10 +75,13 @@ At first three of its stops were given up, each with an argument that no rule co
 
 9981875a's own `tally bulk` also sent a file with ids to version 4, since the query by which it compares lines knew nothing of batches. That query is now refused.
 
-The reading is 160 lines, where the old search had 590, because it decides nothing else. It can only stop a line, and never has to tell a batch's own lines from others, since it looks only before the batch began.
+The reading is 180 lines, where the old search had 590, because it decides nothing else. It can only stop a line, and never has to tell a batch's own lines from others, since it looks only before the batch began.
 A cluster that began under version 4 reads nothing until an owner's bound has forgotten a payment. Stopping each owner's first file after the upgrade would have been shorter, but would name no line, so everybody would add `--again`.
 
-One difference is left. Where 9981875a could not read a history to its end, it asked for `--new`. Now the run goes on. Such a payment cannot be told from none,
+Its first limit listed 100,000 of a file's 149,999 paid lines, and taking those out would have paid the others again. A search that has found a line now goes further back by twice the file's length, and says if it still has not reached the end.
+Pages of 1,000 movements made the run's last question time out on a slow line, so they start at 100 and grow while they are quick.
+
+One difference is left. Where 9981875a could read neither account's history to its end, it asked for `--new`. Now the run goes on. Such a payment cannot be told from none,
 and a stop would come for every file of that owner, for good: every script then gave `--new`, which read less than this does. For the same reason the archive gets a time and no more. Leaving it out was the first try, and paid a line twice once the voters had pruned.
 The price is 3.3 s before each new file from an account with over 100,000 movements, on a host with a load of 200, and up to 5 s for the archive.
 

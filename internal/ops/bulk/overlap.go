@@ -35,8 +35,9 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	}
 	// One flag waives all that is below an index, so the message must give every reason at once.
 	entries, err := j.findEquals(ctx, left)
+	whole := true
 	if err == nil && state.Forgotten > 0 && state.File != j.digest { // A run of this very file has looked before.
-		err = j.findUnnoted(ctx, left, entries, waived, min(state.Forgotten+1, began))
+		whole, err = j.findUnnoted(ctx, left, entries, waived, min(state.Forgotten+1, began))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("compare %s with other payments, which --again waives: %w", j.File.Name, err)
@@ -45,6 +46,9 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	var reasons []string
 	if count := len(j.summary.Overlaps); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of its unpaid lines equal a payment outside this batch; of equal lines all are listed, even if fewer were paid.", count))
+		if !whole {
+			reasons = append(reasons, "Other lines may be paid too, since not all of the accounts' histories could be read: look there before you send those.")
+		}
 	}
 	if stops(state.Twin) {
 		newest, reasons = max(newest, state.Twin), append(reasons, fmt.Sprintf("The same file was sent under another name, from entry %d on.", state.Twin))

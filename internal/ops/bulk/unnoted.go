@@ -45,10 +45,20 @@ type referencedEntry struct {
 }
 
 // findUnnoted raises each line's entry to that of an equal payment from since up to, and without, until.
-func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) error {
+// It says whether every line was compared with all of those.
+func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) (whole bool, err error) {
 	if since >= until {
-		return nil
+		return true, nil
 	}
+	whole, err = j.searchHistories(ctx, places, entries, since, until, maxMovements)
+	// The user will take out the listed lines and send the others. If this file was paid before, it has itself made the histories long.
+	if err == nil && !whole && slices.Max(entries) >= max(since, 1) {
+		return j.searchHistories(ctx, places, entries, since, until, maxMovements+2*len(places))
+	}
+	return whole, err
+}
+
+func (j *Job) searchHistories(ctx context.Context, places []uint32, entries []uint64, since, until uint64, movements int) (whole bool, _ error) {
 	u := &unnoted{
 		Job: j, since: since, until: until, any: map[ledger.Transfer]uint64{}, plain: map[ledger.Transfer]uint64{},
 		referenced: map[numberedPayment]referencedEntry{}, readToItsEnd: map[uint64]bool{},
@@ -58,25 +68,27 @@ func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64
 		accounts := u.choose(places, side)
 		queries := make([]client.HistoryQuery, len(accounts))
 		for i, account := range accounts {
-			queries[i] = client.HistoryQuery{Account: account, Limit: maxMovements / len(accounts), SkipArchive: true, Patience: j.Patience}
+			queries[i] = client.HistoryQuery{Account: account, Limit: movements / len(accounts), SkipArchive: true, Patience: j.Patience}
 		}
 		if err := u.readAll(ctx, queries); err != nil {
-			return err
+			return false, err
 		}
 	}
 	// Each movement in the archive may take a request of its own, and an archive that is away must not hold up every file.
 	briefly, cancel := context.WithTimeout(ctx, j.Patience/2)
 	defer cancel()
 	if _ = u.readAll(briefly, u.pruned); ctx.Err() != nil {
-		return ctx.Err()
+		return false, ctx.Err()
 	}
-	for i := 0; i < len(places) && len(u.any) > 0; i++ {
-		plain, reference := ledger.Unwrap(j.File.Line(int(places[i])).Command())
+	whole = true
+	for i, place := range places {
+		plain, reference := ledger.Unwrap(j.File.Line(int(place)).Command())
 		for _, payment := range ledger.PaymentsOf(plain) {
 			entries[i] = max(entries[i], u.equal(payment, reference))
+			whole = whole && (u.readToItsEnd[payment.From] || u.readToItsEnd[payment.To])
 		}
 	}
-	return nil
+	return whole, nil
 }
 
 // choose gives one side's accounts of the first payments that no history has settled yet.
@@ -132,7 +144,7 @@ func (u *unnoted) read(ctx context.Context, query client.HistoryQuery) error {
 			query.Limit -= 1 + len(m.Entry.Command)/movementBytes
 			u.note(query.Account, m)
 		}
-		u.readToItsEnd[query.Account] = ended
+		u.readToItsEnd[query.Account] = u.readToItsEnd[query.Account] || ended
 		u.mu.Unlock()
 	}
 	return nil

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,29 @@ func TestThePayeesHistoryServesWhereThePayersDoesNot(t *testing.T) {
 	w.read = 0
 	if w.want(w.job("may", "1,2,7"), "1 of its unpaid"); w.read > (maxMovements+10)*64 {
 		t.Errorf("it read %d bytes", w.read)
+	}
+}
+
+// Whoever takes out the listed lines sends the others.
+func TestAListOfPaidLinesIsWholeOrSaysThatItIsNot(t *testing.T) {
+	t.Parallel()
+	for paid, want := range map[int]string{fewMovements + 1: "101 of its unpaid", 2 * fewMovements: "Other lines may be paid too"} {
+		w := newWorld(t, 3)
+		var rows strings.Builder
+		for amount := range int64(paid) {
+			w.must(pay(1, 2, 1+amount))
+			fmt.Fprintf(&rows, "1,2,%d ", 1+amount)
+		}
+		for payee := range maxMovements/fewMovements - 1 { // So each account gets the smallest share.
+			fmt.Fprintf(&rows, "1,%d,1 ", 1000+payee)
+		}
+		w.begin(4, nil)
+		j := w.job("may", rows.String())
+		j.Cluster = shut{w, client.ErrDenied}
+		s, err := j.Run(t.Context())
+		if text := fmt.Sprint(err); !strings.Contains(text, want) || strings.Contains(text, "Other lines") == (len(s.Overlaps) == paid) {
+			t.Errorf("%d lines are paid: %v", paid, err)
+		}
 	}
 }
 
