@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -15,13 +16,17 @@ import (
 func TestAReferenceIsRememberedForNinetyDaysAtAnyRate(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "5")
-	pay := []string{"transfer", "1", "5", "1", "--reference", "FIRST", "--date", time.Now().UTC().Format(time.DateOnly)}
+	began := time.Now().UTC().Add(-10 * time.Minute)
+	second := func(n int) string { return began.Add(time.Duration(n) * time.Second).Format(time.RFC3339) }
+	pay := []string{"transfer", "1", "5", "1", "--reference", "FIRST", "--date", second(0)}
 	s.MustRun(pay...)
 	s.MustRun("bounds", "references=128")
-	for n := 0; n < 400; n += 100 {
-		s.forgetLines(n)
+	var flood strings.Builder
+	for n := range 400 {
+		fmt.Fprintf(&flood, `{"opaque": "", "reference": {"text": "flood %d", "date": %q}}`+"\n", n, second(n+1))
 	}
+	s.want(0, "400 booked", "bulk", s.write("flood", flood.String()), "--batch", "flood")
 	if out := s.Run(pay...); strings.Contains(out.Stdout+out.Stderr, "too_old") {
-		knownbugs.Show(t, "today's reference is forgotten: %s", out.Stderr)
+		knownbugs.Show(t, "a reference of ten minutes ago is forgotten: %s", out.Stderr)
 	}
 }

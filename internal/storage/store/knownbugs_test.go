@@ -18,7 +18,7 @@ func TestALogIsWholeOnceWhatNobodyHasIsGivenUp(t *testing.T) {
 	s := open(t, h.retaining(disk.NewMem(), objects))
 	h.fill(t, s)
 	removeObjects(t, objects, "*00000.*")
-	testkit.Must(t, errors.Join(s.Close(), s.options.FS.Remove(s.log.name(0)), s.options.Archive.GiveUp(t.Context(), 0, pack)))
+	testkit.Must(t, errors.Join(s.Close(), s.options.FS.Remove(s.log.name(0)), s.options.Archive.Label(t.Context()), s.options.Archive.GiveUp(t.Context(), 0, pack)))
 	s = open(t, h.retaining(s.options.FS, objects))
 	if err := s.repairs.mendFiles(); !s.Whole() {
 		knownbugs.Show(t, "it still waits for its first file: %v", err)
