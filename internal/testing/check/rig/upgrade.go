@@ -14,9 +14,9 @@ func (r *Rig) earlierVoters() []*node {
 
 // roll follows the runbook "A rolling upgrade" while other faults go on, for about half of their length.
 // One node in four goes back once before it stays, and one more does when all have been upgraded.
-func (r *Rig) roll(ctx context.Context, length time.Duration, upgrading func()) {
+func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	s := r.newStep(ctx, 6, "upgrade")
-	s.hold, s.upgrading = length/10, upgrading
+	s.hold = length / 10
 	r.rolling.Store(true)
 	for _, n := range s.shuffled(r.present()) {
 		s.install(n, r.plan.Binary)
@@ -61,7 +61,6 @@ func (s step) install(n *node, binary string) {
 }
 
 func (s step) restartWith(n *node, binary string) {
-	s.upgrading()
 	s.begin(n)
 	s.terminate(n)
 	s.setBuild(n, binary)

@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tally/internal/testing/check/framed"
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/check/spec"
@@ -220,18 +218,14 @@ func (t *Traffic) Finish(ctx context.Context) error {
 	if err := t.awaitAnswers(ctx); err != nil {
 		return err
 	}
-	var reads errgroup.Group // Decoding one log after another would spend the nodes' time on the checker's own work.
 	for _, node := range append(t.Nodes.Voters(), t.Nodes.Learners()...) {
-		reads.Go(func() error {
-			newest, err := t.newest(ctx, node)
-			if err != nil {
-				return err
-			}
-			return t.readLog(ctx, node, newest.Verified.Index, t.Record.Add)
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return err
+		newest, err := t.newest(ctx, node)
+		if err == nil {
+			err = t.readLog(ctx, node, newest.Verified.Index, t.Record.Add)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	source := t.anyVoter()
 	newest, err := t.newest(ctx, source)
