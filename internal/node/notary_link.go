@@ -205,7 +205,7 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", err)
 	}
 	if !request.GetForPermit() {
-		if err := c.takeTurn(ctx); err != nil {
+		if err := c.takeTurn(ctx, trial.Status().ID); err != nil {
 			return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since %v", err)
 		}
 	}
@@ -214,17 +214,19 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 }
 
 // takeTurn fails unless both other voters go on voting while this one changes its notary.
-func (c voterControl) takeTurn(ctx context.Context) error {
+func (c voterControl) takeTurn(ctx context.Context, next notary.ID) error {
 	// The turn is read first, so that the check comes after whatever has ended the last one.
 	view := c.replica.View()
 	turn, taken := appointment.TakeTurn(view.Facts, c.name, view.Trust.History().Membership().Epoch, view.Certificate.Time)
 	if err := c.voter.MayChangeNotary(); err != nil {
 		return err
 	}
-	if s := c.voter.Status(); s.Seat < 0 || !s.Seats[s.Seat].Signs() {
+	switch s := c.voter.Status(); {
+	case s.Notary.ID == next:
+		return nil // The notary has only moved, so the key stays, and no new epoch would end the turn.
+	case s.Seat < 0 || !s.Seats[s.Seat].Signs():
 		return nil // It can log nothing, and need not: no peer passes that check meanwhile.
-	}
-	if taken != nil {
+	case taken != nil:
 		return taken
 	}
 	_, err := c.voter.Amend(ctx, pki.IdentityFrom(ctx).Name, turn)

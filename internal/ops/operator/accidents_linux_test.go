@@ -43,7 +43,7 @@ func TestNoAccidentLosesAReceipt(t *testing.T) {
 	kinds := []func(){
 		a.powerCut, a.powerCutsDuringTheStart, a.restoreVoters, a.restoreVoters, a.revertVoters, a.wipeVoters, a.restoreRegion,
 		a.restoreNotary, a.resetNotary, a.pauseNotaries, a.replaceNotary, a.replaceNotaryInAPowerCut, a.swapVoter,
-		a.moveVoter, a.restartALostVoter,
+		a.swapVoterInAPowerCut, a.moveVoter, a.restartALostVoter,
 	}
 	for range *accidentCount {
 		kinds[a.random.IntN(len(kinds))]()
@@ -258,4 +258,19 @@ func (a *accidents) swapVoter() {
 	a.MustRun("replace", seatOf(seat), "--with", a.Voters[seat].Address)
 	outgoing.Kill()
 	a.perhapsCutPower()
+}
+
+func (a *accidents) swapVoterInAPowerCut() {
+	seat := a.random.IntN(len(a.Voters))
+	a.note("power cut in the swap of", a.Voters[seat])
+	outgoing, next := a.Voters[seat], candidate(a.Cluster, a.newName("voter-"))
+	replace := []string{"replace", seatOf(seat), "--with", next.Address}
+	var command sync.WaitGroup
+	command.Go(func() { a.Run(replace...) })
+	a.dawdle(time.Second)
+	cutPower(a.t, append(votersAndNotaries(a.Cluster), next))
+	command.Wait()
+	a.MustRun(replace...)
+	outgoing.Kill()
+	a.Voters[seat] = next
 }
