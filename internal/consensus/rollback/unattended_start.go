@@ -25,12 +25,13 @@ func latest(p, q position.Position) position.Position {
 	return p
 }
 
-// Veto returns a witness's certificate that lies beyond all three disks, or nil. It is nil too while a peer is unheard.
+// Veto returns a witness's certificate that lies beyond all three disks, or nil. It is nil too while a peer is unheard,
+// or has no notary, since that one does not say how far its disk has come.
 func (g *Guard) Veto() *verify.Certificate {
 	c, held := &g.wait.witnessed, g.Held()
 	for _, seat := range g.peers() {
 		word, fresh := g.voter.Word(seat)
-		if !fresh {
+		if !word.HasNotary || !fresh {
 			return nil
 		}
 		held = latest(held, word.Held)

@@ -81,7 +81,7 @@ func (c *Cluster) notaryAt(address, name string) Node {
 	return Node{}
 }
 
-// resumesItself reports whether unproven voters need no operator: all three answer, and the notaries vouch for two.
+// resumesItself reports whether unproven voters need no operator: all three answer and have notaries, and those vouch for two.
 func (c *Cluster) resumesItself() bool {
-	return c.countVoters(func(n Node) bool { return n.Status != nil }) == len(c.Voters) && c.countVoters(func(n Node) bool { return n.notary().GetVouches() }) >= 2
+	return c.countVoters(func(n Node) bool { return n.notary() != nil }) == len(c.Voters) && c.countVoters(func(n Node) bool { return n.notary().GetVouches() }) >= 2
 }

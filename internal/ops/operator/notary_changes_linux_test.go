@@ -168,3 +168,31 @@ func TestAVoterThatCrashesAsItTakesANewNotaryStillGivesUpItsOldKey(t *testing.T)
 	c.MustRun("status", "--wait")
 	mustUse(t, b, next)
 }
+
+// An upgrade installs notaries in turn.
+func TestAPowerCutBeforeEveryVoterHasANotaryAsksForAResume(t *testing.T) {
+	t.Parallel()
+	for name, installed := range map[string]int{"one has": 1, "two have": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t, testcluster.Options{Learners: 1})
+			for _, voter := range c.Voters[:installed] {
+				c.MustRun("notary", "replace", voter.Name, "--with", spareNotary(c, voter.Name+"-notary").Address)
+			}
+			c.Learners[0].AwaitWitness()
+			a := c.Voters[0]
+			a.Kill()
+			reboot(t, a)
+			receipt := mustSave(t, c, "pay Alice", c.Learners...)
+			cutPower(t, c.Voters[1:])
+			a.Start()
+			mustStayStopped(t, c)
+			if action := a.AwaitOwnAlarm("voter_unproven").GetAction(); !strings.Contains(action, "tally resume") {
+				t.Errorf("no disk has gone back, and the advice is: %s", action)
+			}
+			c.MustFail(exitUnhealthy, []string{"status"}, "resume_needed")
+			c.MustRun(resume()...)
+			mustHold(t, c, a, receipt)
+		})
+	}
+}
