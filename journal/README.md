@@ -159,6 +159,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
 | [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | |
+| [testing-deletion](testing-deletion.md) | Trying to lose a last copy, and whether the changed tests of deletion and successors are as strict | |
 | [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
 | [last-round-checks](last-round-checks.md) | What the checker and the lab had missed, and what they showed of the fixed code | |
 | [a-suite-that-passes-first-time](a-suite-that-passes-first-time.md) | Why tests failed now and then | |
