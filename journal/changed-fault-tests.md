@@ -39,6 +39,8 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 | The checker's cuts | None reset its connections. | Half do, with real packets too. |
 | The judge, at a successor | It excused any attachment that the genesis listed, and the rig gave a thin learner's entries up if `found` advised that. | The operator must have given `--without-attachments`, and nothing may be lost under a certificate that the surviving voter signed. The rig gives no entry up. One disaster in three leaves the thin learner ahead, so that these rules meet cases. |
 | The checker's upgrade | No voter lost data or its mark beside the old build. | They are rebooted, wiped, rolled back, restored, corrupted and swapped between its steps. |
+| The checker's final reads | Seed 38525034146 ran out of time on a starved machine, where the checker stalled for 28 s and its own decoding was slow. The nodes' logs were then read side by side. The minute bounded the slowest read and no longer their sum, so every node could be about four times slower. | A second reader found that milder, and they are read in turn again. The minute still includes the checker's decoding, so a starved machine can fail it. |
+| The checker's recovery in an upgrade | Seed 213 ran out of time while nodes were still being restarted, and the checker had stalled for 38 s. The minute then began anew at each change of a build. An upgrade has at least nine, so one in which every restart took 50 s would have passed. | A second reader found that milder. The faults, the whole upgrade and the recovery share one limit again, which is the faults' length and a minute. That seed has passed only under the milder limit. |
 
 ## Changed after a failure, because the test was wrong
 
