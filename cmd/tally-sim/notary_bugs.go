@@ -33,6 +33,8 @@ var notaryBugs = []trial{
 		"case v == notary.Stale && !s.Lost:", "case false:"), test(guard, "TestAStartTakesItsNotarysVerdict")},
 	{breaks("R16", "keep a key under another notary", guard+"notary_record.go",
 		`case v == notary.Unknown && s.Cause == "":`, "case false:"), notarisedSitting},
+	{breaks("R16", "keep a key whose record a crashed start had left", guard+"notary_record.go",
+		"slices.Contains(unbound, s.Key) {", "false {"), notarisedAny},
 	{breaks("R16", "let an emptied notary take up any record", notaryRules,
 		"case r.Binding.Notary != s.ID || !known || held.Cluster != r.Cluster:",
 		"case !known:\nreturn answer(Recorded), &Record{r.Binding.Record, r.Cluster, voter, r.To}, nil\ncase held.Cluster != r.Cluster:"), test(simulator, "TestTwoNotariesThatForget")},
