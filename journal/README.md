@@ -108,6 +108,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [ledger-index](ledger-index.md) | Finding an account among millions | |
 | [references](references.md) | Booking a payment once, within a bound | |
 | [confirmed-results](confirmed-results.md) | Proving the last second's results and rows, and confirming a receipt's result | |
+| [testing-answers](testing-answers.md) | Trying to be given a wrong answer, and whether the changed fault tests are as strict | |
 | [named-batches](named-batches.md) | Paying a file once under its name, noting payments by hand, and holds that have names | |
 | [bulk-sender](bulk-sender.md) | A sender that keeps nothing, its model clerk, and reading files as people save them | |
 | [lines-in-order](lines-in-order.md) | Keeping a file's lines in order while the lead moves | |

@@ -41,7 +41,7 @@ A raw query cannot be run on an earlier state, so it is still refused there. Und
 - **Wrong guess: the confirmed state could simply be the node's view.** An attestation's size need not be the end of a block that the learner has a certificate for, and earlier clients take the index from the
   certificate. So a node has two indexes. The lab found it at once: "had exposed 243 entries, and answered from 235". A learner that is cut off must either show that or refuse, so the promise
   and both judges now hold each index apart. Each still never goes back.
-- **A restart or a new membership leaves only a state hash,** which is older than what the node has shown. It then waits, unless no entry since has changed the state.
+- **A restart or a new membership leaves only a state hash,** which is older than what the node has shown. It then waits. An exception for a state that no entry had changed gave [a wrong index](testing-answers.md), and is gone.
 - **Waiting is not enough.** A node that the voters contradict rebuilds its state, and the new one is confirmed while the old one's answer is still waiting. Hence `SameState`.
 - `prove` without `attest` still gives the newest account, since earlier clients would take an older one to be of the certificate's index.
 

@@ -86,6 +86,6 @@ So the wait missed its 15 ms. Four things were then changed together, from readi
 
 ## What is left
 
-- An attestation is not stored. A learner that restarts while no voter answers has only its last state hash.
+- An attestation is not stored. A learner that restarts needs the voters for its barrier anyway.
 - A span's path shows which ranges of slots were written, down to single slots beside the reader's own.
 - Statements between voters travel over TCP, so a lost packet delays a confirmation unless the third voter's comes first.
