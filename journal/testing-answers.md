@@ -1,6 +1,6 @@
 # Trying to be given a wrong answer
 
-A model that had written none of the proved reads spent about 40 minutes on them, on a heavily loaded host. It read every check in `verify` and `client`,
+A model that had written none of the proved reads spent about 35 minutes on them, on a heavily loaded host. It read every check in `verify` and `client`,
 and used mock learners, the lab and real processes. Its verdicts are model-labelled. No lie got past the Go client. Honest nodes gave the wrong answers.
 
 ## Found
@@ -25,6 +25,7 @@ The three reads were never seen on a quiet host, so which of the two causes took
 - 238 queries while the voters were saturated at 8,500 commands/s: two voters met for each, in 163 ms at p50 and 3.5 s at worst. The host could not do 40,000.
 - By reading: the signed text names the cluster, so nothing crosses to a successor. A path cannot end early or name a slot past the tree. A state from before version 4 proves no hold absent.
   No proof shows another owner's amount; what gaps show is in [security.md](../docs/security.md#what-the-ledger-cannot-hide).
+- One schedule of the checker, with an upgrade from 9981875a and a successor, under the stricter judge.
 - Twelve runs of `examples/settlement` under load passed, so its one failure is unexplained. So is one "the connection went silent", in a test that a starved host had stretched to 59 s; three silent seconds give that error.
 
 ## Limits that stay
