@@ -84,6 +84,24 @@ So the wait missed its 15 ms. Four things were then changed together, from readi
 - A voter had countersigned, and checked the peer's signature of, every statement while any receipt waited. It now signs only one that covers a receipt, and leaves the check to the client.
 - Rows had been hashed every 16 ms. Reading one's own write had 50 ms to spare.
 
+## The second measurement
+
+The same machine and method. The four changes were measured together with the client's proved reads, at b3ab8e74 against 01cb843b.
+They took a voter from 78 to 75 CPU seconds, and left the wait's p99 where it was: 15.9, 16.3, 16.2 before, and 15.8, 16.6, 16.0 after. So the guess that the pause made it miss was wrong.
+Reading one's own write rose from 43, 43, 49 to 75, 76, 73, since it is now proved.
+
+| p99 in ms, three runs in turn | 9981875a | with notaries and confirmed results |
+|---|---|---|
+| `steady`, receipts (653ffd36) | 30.4, 29.5, 29.0 | 33.7, 34.1, 33.3 |
+| its median | 17.2, 16.9, 16.7 | 19.3, 19.4, 19.1 |
+| its reads | 6.2, 5.6, 5.5 | 10.9, 11.6, 12.1 |
+| voter a's CPU, s | 64.5, 63.5, 61.9 | 75.2, 76.1, 76.2 |
+| `steady` with b down (54147acc) | 41.5, 42.9, 38.6 | 52.9 (busy host), 41.5, 42.2 |
+| `failover` (54147acc) | 41.3, 39.7, 40.5 | 68.8 (busy host), 46.0, 45.9 |
+| `failover` on a host that was busy throughout (3db6147c) | never, 62.4, 55.9 | never, 66.3, 55.1 |
+
+"Never" means that over 1% of the commands were not saved. The notaries' share and the attestations' were not measured apart.
+
 ## What is left
 
 - An attestation is not stored. A learner that restarts needs the voters for its barrier anyway.

@@ -103,3 +103,27 @@ Ten million accounts:
     BenchmarkLargeState/opaque-32 1 0 failed 895.4 learner-MB 0.4829 learner-cores 2.262 p50-ms 4.015 p99-ms 1571 voter-MB 1.266 voter-cores
     BenchmarkLargeState/transfers-32 1 0 failed 904.4 learner-MB 0.8800 learner-cores 2.426 p50-ms 4.528 p99-ms 1582 voter-MB 1.584 voter-cores
     BenchmarkLargeState/reads-32 1 0 failed 1012 learner-MB 2.349 learner-cores 1221 oldest-proof-ms 2.295 p50-ms 4.199 p99-ms 20000 proved/s 2.214 read-p99-ms 1616 voter-MB 1.787 voter-cores
+
+## 9981875a against the third release
+
+    go build -tags lab -o bin/ ./cmd/tally ./cmd/tally-lab && bin/tally-lab run scenarios/steady.json --dir /dev/shm
+
+The third release, 9bca2f6, and this one took turns on one VM, three times each, with data in memory unless a row says otherwise. Each cell gives the runs in order. The VM had no other work, but its host did:
+the last column is the CPU seconds for which the VM waited during each run. 0aa375f and 5d2ed12 are this release but for its last few fixes, and the other commits are earlier.
+
+| scenario | build | p50 | p99 | not saved | voter a's CPU, s | waited, s |
+|---|---|---|---|---|---|---|
+| `steady` | 9bca2f6 | 17.0, 16.6, 16.4 | 30.3, 29.0, 28.8 | 0 | 61, 61, 59 | 25, 6, 1 |
+| | 0aa375f | 16.6, 16.5, 16.5 | 29.1, 29.0, 28.8 | 0 | 61, 61, 60 | 2, 2, 1 |
+| `steady`, busy host | 9bca2f6 | 37.6, 24.3, 25.9 | 127, 45.5, 45.8 | 0.8%, 0, 0 | 52, 60, 60 | 364, 174, 201 |
+| | 376e970 | 32.9, 26.9, 24.2 | 71.8, 49.8, 46.5 | 0, 0.2%, 0 | 53, 58, 61 | 312, 241, 174 |
+| `steady`, all nodes on one disk | 9bca2f6 | 20.4, 18.5, 18.1 | 36.6, 32.1, 31.1 | 0 | | 9, 2, 1 |
+| | ca9bc5f | 20.3, 20.5, 19.6 | 34.2, 34.6, 33.0 | 0 | | 6, 6, 1 |
+| `herd-one-machine` | 9bca2f6 | 17.8, 16.3, 16.3 | 37.9, 31.2, 31.2 | 0 | | 168, 11, 18 |
+| | 5d2ed12 | 16.8, 16.1, 16.3 | 33.3, 32.6, 33.5 | 0 | | 19, 1, 6 |
+| `herd-one-machine`, busy host | 9bca2f6 | 25.8, 17.3, 16.6 | 145, 66.2, 49.0 | 0 | | 598, 193, 39 |
+| | 86239f0 | 19.2, 24.3, 18.3 | 93.0, 126, 107 | 0 | | 211, 207, 231 |
+
+In memory the fixes cost `steady` nothing that these runs can show. On a disk a voter's second sync costs about 2 ms. With 400 learners on a calm host they cost about 2 ms at p99, and more in the tails:
+p99.9 was 77, 70 and 76 against 74, 44 and 42, and the learners' p99 staleness 4,360, 543 and 738 against 925, 736 and 559. On a busy host, at a like wait, p99 was 93 to 126 against 66.
+Every learner caught up, and no answer was wrong.
