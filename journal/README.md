@@ -160,6 +160,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
 | [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | |
+| [testing-batches-under-faults](testing-batches-under-faults.md) | Two checkers kill, edit and double files while nodes fail | |
 | [testing-deletion](testing-deletion.md) | Trying to lose a last copy, and whether the changed tests of deletion and successors are as strict | |
 | [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
 | [last-round-checks](last-round-checks.md) | What the checker and the lab had missed, and what they showed of the fixed code | |
