@@ -22,9 +22,10 @@ The examples that were printed are all of the first fault. The judge's tests sho
 | seeds | kind | verdict |
 |---|---|---|
 | 11, 12 | The first runs | The reference failed on the line's name. With that mended, every result in both logs matched. |
-| 17, 38525034144, 38525034145, 106241140807, 106241140808 | One with a successor, two old | Passed |
+| 17, 38525034144, 38525034145, 106241140807, 106241140808, 3105969181 to 3105969183 | One with a successor, three old | Passed |
 | 38525034146 | Old | Out of time in the final reads. Every node streamed with no gap over 1.4 s, and the checker had stalled for 28 s. |
 | 106241140806 | Old | Out of time in the recovery. Two swaps and a wipe ended 55 s after the other faults, the voter voted 5 s later, and the checker had stalled for 81 s. |
+| 3105969180 | Old, with a successor | **Stuck, and not by starvation.** Seat b's notary was switched off for good, and c lost power 0.2 s later. Then c could not be admitted without b, and `tally notary replace` refused without c. The checker's operator only repeated that command. |
 | 211, 212 | An upgrade from 9981875a | Passed, through `upgrade finish`. Only 212 had files, and it read the final logs side by side. |
 | 213 | An upgrade, then a successor | Out of time while nodes were still being upgraded. It passed only under a milder limit. |
 
