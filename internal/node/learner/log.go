@@ -3,12 +3,15 @@ package learner
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"tally/internal/feed/local"
 	"tally/internal/feed/mesh"
 	"tally/internal/feed/roster"
+	"tally/internal/net/enrol"
+	"tally/internal/net/pki"
 	"tally/internal/node/witness"
 	"tally/internal/replica"
 	"tally/internal/state"
@@ -93,13 +96,28 @@ func (l *Learner) amendRoster(ctx context.Context, version uint64, set []roster.
 	if facts.Changed(verify.FactRoster) != version {
 		return state.ErrConflict
 	}
-	var changes []verify.Change
+	changes := rosterChanges(facts, set, remove)
+	if len(changes) == 0 {
+		return pki.ErrRevoked
+	}
+	_, err := l.cfg.Voter.Amend(ctx, "", changes...)
+	return err
+}
+
+// rosterChanges gives no row to a revoked name that has no new holder. A voter that was paused passes on its request however late.
+func rosterChanges(facts *state.Facts, set []roster.Member, remove []string) (changes []verify.Change) {
+	revoked := sync.OnceValue(func() pki.Revocations {
+		trust, _ := enrol.ParseTrust(slices.Collect(facts.Of(verify.FactTrust))) // Package enrolment reports trust that cannot be read.
+		return trust.Revoked
+	})
 	for _, m := range set {
-		changes = append(changes, facts.Get(verify.FactRoster, m.Name).Set(m.Value()))
+		row := facts.Get(verify.FactRoster, m.Name)
+		if len(row.Value) > 0 || len(facts.Get(verify.FactHolder, m.Name).Value) > 0 || !revoked().NameWasRevoked(m.Name) {
+			changes = append(changes, row.Set(m.Value()))
+		}
 	}
 	for _, name := range remove {
 		changes = append(changes, facts.Get(verify.FactRoster, name).Set(nil))
 	}
-	_, err := l.cfg.Voter.Amend(ctx, "", changes...)
-	return err
+	return changes
 }
