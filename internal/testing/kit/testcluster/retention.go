@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"errors"
 	"fmt"
 
 	"tally/client"
@@ -13,11 +14,18 @@ func (c *Cluster) Fill(count, attachment int) {
 	c.must(err)
 	defer user.Close()
 	ctx, memo, outcomes := c.Context(), make([]byte, attachment), make(chan error, count)
-	for range count {
+	waiting := 0
+	for sent := 0; sent < count; {
 		command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}
-		c.must(user.SubmitAsync(ctx, command, func(_ client.Receipt, err error) { outcomes <- err }))
+		err := user.SubmitAsync(ctx, command, func(_ client.Receipt, err error) { outcomes <- err })
+		if errors.Is(err, client.ErrFull) && waiting > 0 { // The client holds only so many at once.
+			err, waiting = <-outcomes, waiting-1
+		} else {
+			sent, waiting = sent+1, waiting+1
+		}
+		c.must(err)
 	}
-	for range count {
+	for range waiting {
 		c.must(<-outcomes)
 	}
 }
