@@ -29,3 +29,14 @@ A machine with under 16 cores takes the lanes in turn.
 - The first trial ran beside eight other builds, and had not finished a lane after ten minutes. Compiling is a large share of the work: a package whose tests
   start a cluster has everything above it compiled again for that test binary.
 - A failing step used to end the run, so a run showed one failure at a time. Steps now note a failure and go on.
+
+## The first whole trial
+
+It ran while the VM's host withheld 23 to 43% of the processors, with ten packages at once. The ordinary tests took 701 s, the disk's lane 717 s and the drills 668 s. Four tests failed.
+
+| test | cause | change |
+|---|---|---|
+| `TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog` | The harness's `Fill` sent 20,000 commands without waiting, which is more than a client holds. | `Fill` waits while its client is full. |
+| `TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce` | It allowed two requests a look, but a learner must now compare each pack's roots before it prunes. | It bounds the looks as before, by counting listings, and bounds the requests by today's cost. That cost has waste: a head is read up to three times. |
+| `TestACallerPaysForAFrameBeforeItGetsMemory` | A dial on loopback took over 10 s at a load of 500. Not traced. | None to the test. Six packages run at once, not ten. |
+| `TestAFileGoesOnWhileOneResponseIsArriving` | The batch's first query, with its handshakes, took over its 1.5 s on the test's slow line. | The same. A query's patience is a deadline, where it should count arriving bytes as progress; that is not mended. |

@@ -171,15 +171,18 @@ func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	before, all, began := server.RequestsOnEntries("learner"), server.Requests("learner"), time.Now()
+	before, all, listed, began := server.RequestsOnEntries("learner"), server.Requests("learner"), server.Listings("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
 	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
 		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
 	}
-	// A learner looks at most once for each pack, and once a minute: at the label, and at the listing.
-	looks := int(c.Voters[0].Status().GetVerifiedIndex()/archive.PackSize) + int(time.Since(began)/time.Minute) + 1
-	if sent := server.Requests("learner") - all; sent > 2*looks*len(c.Learners) {
-		t.Fatalf("the learners sent %d requests, where each had cause for %d looks", sent, looks)
+	// A learner looks at most once for each pack, and once a minute. A look is a listing, the label before and after, and the
+	// newest head. Before it prunes a pack it also compares that pack's roots, which reads its head twice.
+	sent, listings := server.Requests("learner")-all, server.Listings("learner")-listed
+	packs := int(c.Voters[0].Status().GetVerifiedIndex() / archive.PackSize)
+	looks := packs + int(time.Since(began)/time.Minute) + 1
+	if listings > looks*len(c.Learners) || sent > (4*looks+2*packs)*len(c.Learners) {
+		t.Fatalf("the learners sent %d requests with %d listings, where each had cause for %d looks at %d packs", sent, listings, looks, packs)
 	}
 }
 

@@ -22,6 +22,7 @@ type Mock struct {
 	objects    map[string]object
 	requests   map[string]int // by access key
 	onEntries  map[string]int // those of them that write, or that touch a part
+	listings   map[string]int // those of them that list
 	overwrites int
 }
 
@@ -34,7 +35,7 @@ const checksumHeader = "X-Amz-Checksum-Sha256"
 
 // NewMock starts a server that ends with the test.
 func NewMock(t testing.TB) *Mock {
-	m := &Mock{objects: map[string]object{}, requests: map[string]int{}, onEntries: map[string]int{}}
+	m := &Mock{objects: map[string]object{}, requests: map[string]int{}, onEntries: map[string]int{}, listings: map[string]int{}}
 	server := httptest.NewServer(m)
 	t.Cleanup(server.Close)
 	m.Location = "s3://" + Bucket + "/archive?endpoint=" + server.URL
@@ -53,6 +54,13 @@ func (m *Mock) RequestsOnEntries(key string) int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.onEntries[key]
+}
+
+// Listings counts those of them that asked for a listing.
+func (m *Mock) Listings(key string) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.listings[key]
 }
 
 // Overwrites counts the further versions that a bucket with versioning would keep.
@@ -78,6 +86,7 @@ func (m *Mock) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch o, exists := m.objects[name]; {
 	case r.URL.Query().Has("list-type"):
+		m.listings[key]++
 		m.list(w, r.URL.Query().Get("prefix"))
 	case r.Method == http.MethodPut && exists && r.Header.Get("If-None-Match") == "*":
 		Refuse(w, http.StatusPreconditionFailed, "PreconditionFailed")
