@@ -19,6 +19,16 @@ A power cut here kills the processes and voids their marks, and drops no writes.
 For the turn, a bit in the voters' status messages was weighed. It needs a rule for ties and a wait for fresh word, and the log's compare-and-swap has both.
 A first version also took a turn for a notary that had only moved. No new epoch ends such a turn, so the next command would have waited 10 s.
 
+## One lost notary and another voter's power cut
+
+The checker's seed 3105969180 got stuck. Seat b's notary was switched off for good, and voter c lost power 0.2 s later. Voter c cannot be admitted without b,
+and `tally notary replace` refuses without c. The manual had no step for that, so the checker's operator only repeated the command.
+
+On real processes there are two ways out, and both keep the receipt: `tally resume --notary b=ADDRESS`, and `tally resume --without b` followed by the replacement.
+The runbook gives the first, since it is one command and has all three disks examined. The checker takes it only after that refusal, with the old notary off,
+and while another voter is unproven by the schedule's own fault. Its limits and timing are unchanged.
+The alarm `voter_unproven` names the second way, and a plain `tally resume` the first. The refusal names `resume --notary` too, but speaks only of two lost notaries.
+
 ## What stays open
 
 - **A successor's first start is not limited to one.** All three voters were put back to their folders from before it, and a false word with no witness began a second history. `found` binds no key to a record, as `init` does.

@@ -161,10 +161,25 @@ func (s step) replaceNotary(old *node) bool {
 		s.switchOff(old)
 	}
 	if next, issued := s.issueNotary(old.place); issued {
-		_ = s.insist(s.ctx, "notary", "replace", old.seat(), "--with", next.Address) // it fails only once the schedule has
+		remedy := func(refusal error) { s.resumeWithNotary(refusal, old, next) }
+		_ = s.insistWith(s.ctx, remedy, "notary", "replace", old.seat(), "--with", next.Address) // it fails only once the schedule has
 	}
 	s.switchOff(old)
 	return true
+}
+
+// resumeWithNotary is that runbook's step for a voter that was rebooted while another's notary is gone for good.
+// Any other refusal must end by itself. The word is true, since the caller holds back every other loss.
+func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
+	if !old.gone.Load() || !says(refusal, "both other voters must be voting") {
+		return
+	}
+	s.word.Lock()
+	defer s.word.Unlock()
+	others := slices.DeleteFunc(s.ofRole(false), func(n *node) bool { return n.place == old.place })
+	if !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 {
+		s.resume(s.ctx, "--notary", old.seat()+"="+next.Address)
+	}
 }
 
 func (s step) awaitVouched(place int) {

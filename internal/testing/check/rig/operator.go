@@ -21,7 +21,7 @@ func (n *node) shake() {
 }
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
-// After any other fault, and with notaries after any that leaves all three running, the voters must recover alone.
+// After any other fault, and with notaries after any that leaves all three and their notaries running, the voters must recover alone.
 // The word is true, since faults keep two disks current,
 // and a disaster holds the word back.
 func (r *Rig) attend(ctx context.Context) {
@@ -35,7 +35,7 @@ func (r *Rig) attend(ctx context.Context) {
 }
 
 func (r *Rig) lookIn(ctx context.Context) {
-	waiting := r.countWaiting(ctx)
+	waiting := r.countWaiting(ctx, r.ofRole(false))
 	switch absent := r.absent.Load(); {
 	case absent != nil && waiting > 0:
 		r.resume(ctx, "--without", absent.seat())
@@ -74,8 +74,8 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 
 func says(err error, words string) bool { return err != nil && strings.Contains(err.Error(), words) }
 
-func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
-	for _, n := range r.ofRole(false) {
+func (r *Rig) countWaiting(ctx context.Context, voters []*node) (waiting int) {
+	for _, n := range voters {
 		faults := n.shaken.Load()
 		if faults == 0 {
 			continue
@@ -92,13 +92,19 @@ func (r *Rig) countWaiting(ctx context.Context) (waiting int) {
 }
 
 // insist runs a command again until it succeeds, as the runbooks allow for those that it is used for.
-func (r *Rig) insist(ctx context.Context, args ...string) (err error) {
+func (r *Rig) insist(ctx context.Context, args ...string) error {
+	return r.insistWith(ctx, func(error) {}, args...)
+}
+
+// insistWith is insist with a remedy, which is shown each failure.
+func (r *Rig) insistWith(ctx context.Context, remedy func(error), args ...string) (err error) {
 	for err = ctx.Err(); ctx.Err() == nil; sleep(ctx, 200*time.Millisecond) {
 		err = r.operate(ctx, append(args, "--timeout", "5s")...)
 		r.record.Tell("%v: %v", args, err)
 		if err == nil {
 			break
 		}
+		remedy(err)
 	}
 	return err
 }
