@@ -16,7 +16,7 @@ Eight tests each built an earlier release, at 157 CPU-seconds a time. The known 
 | Move slow tests to files behind a build tag | It splits files by speed and not by subject, and the plain build would not compile those tests. Used only where a whole file is slow. |
 | **`testkit.Slow(t)`, which the tag turns on** | One line in a test, or in a helper that many share. |
 | Seven lanes at once | On a busy machine ten tests under the race detector ran out of time. |
-| **Six at once, with the ordinary tests, the race detector and the checker in turn** | See below. |
+| **Six at once, with the ordinary tests and the race detector in turn, and then the checker alone** | See below. |
 | **Fake time for the test that only waited** | 241 s became 0.15 s, with the same timeouts and assertions. |
 | **Each release built once on a machine** | A commit never changes, so the build is kept in the user's cache. |
 
