@@ -17,8 +17,9 @@ fuzz() {
 }
 export -f fuzz
 
-# One build at a time, so that each finds the instrumented packages of those before it in the cache.
-for package in $(git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u); do
-  go test -c -vet=off -fuzz . -o "$work/$package.test" "./$package"
-done
+# The first build goes alone, so that the others find most of their instrumented packages in the cache.
+packages=$(git grep -l '^func Fuzz' -- '*_test.go' | xargs dirname | sort -u)
+build() { xargs -P "$1" -I {} go test -c -vet=off -fuzz . -o "$work/{}.test" ./{}; }
+head -n 1 <<<"$packages" | build 1
+tail -n +2 <<<"$packages" | build 4
 git grep -oP '^func \KFuzz\w+' -- '*_test.go' | tr : ' ' | xargs -L 1 -P $((($(nproc) + 1) / 2)) bash -c 'fuzz "$@"' fuzz
