@@ -136,6 +136,9 @@ func (w *world) SubmitAsync(ctx context.Context, c client.Command, done func(cli
 	return ctx.Err()
 }
 
+// Barrier has nothing to wait for, since every read of the world is current.
+func (*world) Barrier(context.Context) (client.Freshness, error) { return client.Freshness{}, nil }
+
 func (w *world) Query(_ context.Context, query []byte, _ client.Freshness) (client.Answer, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
