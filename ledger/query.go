@@ -29,6 +29,9 @@ const (
 	queryHoldPlaces
 	queryMandatePlace
 	queryMaySee
+	querySlots
+	querySearched
+	queryNumbers
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -70,6 +73,7 @@ type Location struct {
 	Account Account
 	Open    bool
 	// Tabled is set under rules 2. Slot is then that of the account or, if it is not open, of its gap.
+	// It is the highest there is if that gap has no row.
 	Tabled bool
 	Slot   machine.Slot
 }

@@ -11,6 +11,7 @@ func (r Request) Append(dst []byte) []byte {
 	w.Raw(r.Cluster[:])
 	r.Binding.Put(&w)
 	r.To.Put(&w)
+	w.U64(uint64(r.Resumed))
 	w.U32(uint32(len(r.From)))
 	for _, d := range r.From {
 		d.Put(&w)
@@ -24,7 +25,7 @@ func ParseRequest(raw []byte) (request Request, _ error) {
 	r := wire.NewReader(raw)
 	r.Version("a request to a notary", version)
 	r.Fill(request.Cluster[:])
-	request.Binding, request.To = ReadBinding(r), ReadDigest(r)
+	request.Binding, request.To, request.Resumed = ReadBinding(r), ReadDigest(r), Resumed(r.U64())
 	for range r.Count(digestSize) {
 		request.From = append(request.From, ReadDigest(r))
 	}
@@ -39,6 +40,7 @@ func (a Answer) Append(dst []byte) []byte {
 	w := wire.Writer(append(dst, version, byte(a.Verdict)))
 	w.Raw(a.Notary[:])
 	w.U64(a.Syncs)
+	w.U64(uint64(a.Resumed))
 	return w
 }
 
@@ -48,7 +50,7 @@ func ParseAnswer(raw []byte) (a Answer, _ error) {
 	r.Version("a notary's answer", version)
 	a.Verdict = Verdict(r.U8())
 	r.Fill(a.Notary[:])
-	a.Syncs = r.U64()
+	a.Syncs, a.Resumed = r.U64(), Resumed(r.U64())
 	if a.Verdict < Recorded || a.Verdict > Unknown || a.Notary == (ID{}) {
 		r.Fail("a notary's answer has no known verdict, or names no notary")
 	}

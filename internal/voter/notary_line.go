@@ -21,7 +21,7 @@ const (
 
 var errNoNotary = errors.New("this voter's key is bound to a notary, and it has not been told where that is")
 
-// notaryLine is the voter's present way to its notary. It is safe for concurrent use, and takes one call at a time.
+// notaryLine is the voter's present way to its notary. It is safe for concurrent use, and one goroutine at a time awaits answers.
 type notaryLine struct {
 	mu      sync.Mutex
 	caller  notary.Caller
@@ -45,24 +45,42 @@ func (l *notaryLine) appointed() bool {
 	return l.caller != nil
 }
 
-// call repeats a request until it has an answer, or ctx ends.
+func (l *notaryLine) send(request notary.Request) {
+	l.mu.Lock()
+	caller := l.caller
+	l.mu.Unlock()
+	if caller != nil {
+		caller.Send(request)
+	}
+}
+
+// call returns the answer to one request. It passes over those that an earlier session was owed.
 func (l *notaryLine) call(ctx context.Context, request notary.Request) (notary.Answer, error) {
-	began := time.Now()
 	for {
-		answer, err := l.attempt(ctx, request, began)
-		if err == nil || !wait.Sleep(ctx, retryEvery) {
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			if l.since = (time.Time{}); err != nil {
-				return notary.Answer{}, ctx.Err()
-			}
-			l.latency = time.Since(began)
-			return answer, nil
+		if answered, answer, err := l.await(ctx, request); err != nil || answered.Equal(request) {
+			return answer, err
 		}
 	}
 }
 
-func (l *notaryLine) attempt(ctx context.Context, request notary.Request, began time.Time) (answer notary.Answer, _ error) {
+// await returns the next answer, with its request. It repeats the newest request until there is one, or ctx ends.
+func (l *notaryLine) await(ctx context.Context, newest notary.Request) (notary.Request, notary.Answer, error) {
+	began := time.Now()
+	for {
+		request, answer, err := l.attempt(ctx, newest, began)
+		if err == nil || !wait.Sleep(ctx, retryEvery) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.since = (time.Time{}); err != nil {
+				return request, notary.Answer{}, ctx.Err()
+			}
+			l.latency = time.Since(began)
+			return request, answer, nil
+		}
+	}
+}
+
+func (l *notaryLine) attempt(ctx context.Context, newest notary.Request, began time.Time) (request notary.Request, answer notary.Answer, _ error) {
 	ctx, hangUp := context.WithTimeout(ctx, attemptTime)
 	defer hangUp()
 	l.mu.Lock()
@@ -71,12 +89,12 @@ func (l *notaryLine) attempt(ctx context.Context, request notary.Request, began 
 	l.mu.Unlock()
 	err := errNoNotary
 	if caller != nil {
-		answer, err = caller.Call(ctx, request)
+		request, answer, err = caller.Await(ctx, newest)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.err = err
-	return answer, err
+	return request, answer, err
 }
 
 func (l *notaryLine) status() NotaryStatus {

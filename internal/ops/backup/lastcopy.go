@@ -117,10 +117,11 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if m.Thin && !store.RanThin(to.FS, to.Data) { // The roots are the same without the attachments.
 		copied = m.First
 	}
-	if first, _, end := old.within(copied, retention.NoVoters); first >= end {
+	lacked, _, end := old.within(copied, retention.NoVoters)
+	if lacked >= end {
 		return nil
 	}
-	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), lacked, size, root)
 	if err != nil {
 		return err
 	}

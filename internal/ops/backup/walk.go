@@ -9,10 +9,8 @@ import (
 	"tally/verify"
 )
 
-const (
-	spanBytes  = 1 << 20 // of the log are read and verified at a time
-	spansAhead = 4       // in a check, which nothing paces
-)
+// spanBytes of the log are read and verified at a time.
+const spanBytes = 1 << 20
 
 // walk verifies all of the store's blocks, and gives each to yield with its results.
 // Up to ahead further blocks are read and hashed meanwhile.

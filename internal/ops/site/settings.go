@@ -2,6 +2,7 @@ package site
 
 import (
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -80,7 +81,9 @@ func adding(list, more []string) []string {
 func (s *Site) follow(seats []*tallyv1.Seat) error {
 	s.seated = nil
 	for _, seat := range seats {
-		s.Locate(seat.GetIdentity(), seat.GetAddress())
+		if host, _, err := net.SplitHostPort(seat.GetAddress()); err == nil {
+			s.AlsoName(seat.GetIdentity(), host)
+		}
 		s.seated = append(s.seated, seat.GetAddress())
 	}
 	return s.editConnections(addVoters(s.seated))

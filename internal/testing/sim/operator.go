@@ -62,7 +62,7 @@ func (w *world) resume(m *machine) {
 		if permit.Keys[seat] == (verify.PublicKey{}) {
 			continue
 		}
-		named = append(named, o)
+		named, permit.Vouched[seat] = append(named, o), o.core.Disk().Vouched
 		if slices.Contains(o.whole, members.Seats[seat].Key) {
 			current = append(current, o)
 		}
