@@ -13,7 +13,9 @@ func onBytes(ctx context.Context, report func(n int)) context.Context {
 	return context.WithValue(ctx, onBytesKey{}, report)
 }
 
-// bodyWatcher makes a client heed onBytes.
+// watchBodies makes a client heed onBytes.
+func watchBodies(c *http.Client) *http.Client { return &http.Client{Transport: bodyWatcher{c}} }
+
 type bodyWatcher struct{ *http.Client }
 
 func (w bodyWatcher) RoundTrip(request *http.Request) (*http.Response, error) {

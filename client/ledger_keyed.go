@@ -27,7 +27,6 @@ func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, f
 
 // Hold reads a hold. The error is [ErrNotFound] if it has ended, or was never placed. Either is proved.
 func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) (ledger.HoldState, Verified, error) {
-	hold.Placer = verify.Owner(hold.Placer)
 	request := func(d demand) *tallyv1.GetHoldRequest {
 		m := &tallyv1.GetHoldRequest{Freshness: d.atOnce(), HoldReference: hold.Reference, Placer: hold.Placer, Attest: true}
 		if hold.Reference == "" {
@@ -51,7 +50,7 @@ func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) 
 
 // Mandate reads how much a name may still take from an account. The error is [ErrNotFound] if it has no mandate. Either is proved.
 func (r *Reader) Mandate(ctx context.Context, account uint64, name string, fresh Freshness) (ledger.MandateState, Verified, error) {
-	name = cmp.Or(verify.Owner(name), r.owner())
+	name = cmp.Or(name, r.owner())
 	return readKeyed(ctx, r, fresh, keyedRead[ledger.MandateState]{
 		what: "such mandate", query: ledger.MandateQuery(account, name),
 		call: func(ctx context.Context, n *node, d demand) (*tallyv1.KeyProof, error) {

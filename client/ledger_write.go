@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"tally/ledger"
-	"tally/verify"
 )
 
 // LedgerCommand returns a command of the ledger with its memo, under a new id.
@@ -41,20 +40,13 @@ type Booking struct {
 }
 
 // Book submits a command of the ledger under a new id, and waits until two voters agree on its outcome. A refusal is no error: see Outcome.Code.
-// After [ErrUnknown], give the booking's ID to [Client.BookAs].
+// After [ErrUnknown] only a [ledger.Referenced] command is safe to book again.
 func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) (Booking, error) {
-	return c.BookAs(ctx, NewID(), command, memo)
-}
-
-// BookAs is [Client.Book] under a given id. All calls with one id, command and memo are one entry with one outcome, so its booking settles [ErrUnknown].
-// After any error but [ErrExpired], the earlier try's outcome is still unknown.
-// A new id does not, even for a [ledger.Referenced] command: that is booked at most once, but the first try may still be booked after the second was refused.
-func (c *Client) BookAs(ctx context.Context, id verify.ID, command ledger.Command, memo string) (Booking, error) {
 	if err := ledger.Check(command); err != nil {
 		return Booking{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	saved := LedgerCommand(command, memo)
-	saved.ID, saved.Data, saved.Confirm = id, ledger.NameOwner(saved.Data, c.Name()), true
+	saved.Data, saved.Confirm = ledger.NameOwner(saved.Data, c.Name()), true
 	receipt, err := c.Submit(ctx, saved)
 	if err != nil {
 		receipt.ID = saved.ID
@@ -62,7 +54,7 @@ func (c *Client) BookAs(ctx context.Context, id verify.ID, command ledger.Comman
 	}
 	outcome, err := ledger.ResultOf(saved.Data, receipt.Result)
 	if err != nil {
-		return Booking{Receipt: receipt}, unknownf("entry %d is saved, but: %w", receipt.Index, err)
+		return Booking{Receipt: receipt}, fmt.Errorf("%w: entry %d is saved, but: %w", ErrUnknown, receipt.Index, err)
 	}
 	return Booking{receipt, outcome}, nil
 }

@@ -24,8 +24,8 @@ type reading[T any] = func(context.Context, *node) (T, error)
 
 // ask runs a read against the reader's nodes, and returns the first settled answer.
 func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
-	for began, moves := time.Now(), 0; ; {
-		own, start, asked := r.candidates(), int(r.favourite.Load()), time.Now()
+	for began := time.Now(); ; {
+		own, start := r.candidates(), int(r.favourite.Load())
 		value, place, err := race(ctx, r, course{own, start, r.otherVoters}, read)
 		if place != start && place < len(own) && answered(err) {
 			r.favourite.Store(int32(place))
@@ -37,10 +37,6 @@ func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 		}
 		if settled(err) {
 			return value, err
-		}
-		if moves < movesPerRead && r.triesAnother(ctx, r.node(own[start%len(own)]), asked, err) {
-			moves++
-			continue
 		}
 		catchingUp := errors.Is(err, errBehind) && time.Since(began) < handoverGrace
 		if slices.Equal(own, r.candidates()) && (!catchingUp || !wait.Sleep(ctx, handoverGrace/20)) {
@@ -86,15 +82,7 @@ func settled(err error) bool {
 
 // passing reports whether the same node may well answer in a moment.
 func passing(err error) bool {
-	return (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified) && !onlyOlder(err)
-}
-
-// onlyOlder reports whether every node that was asked lacks the call.
-func onlyOlder(err error) bool {
-	if joined, several := err.(interface{ Unwrap() []error }); several {
-		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyOlder(err) })
-	}
-	return errors.Is(err, errOlderNode)
+	return (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified)
 }
 
 // course is whom a race asks.

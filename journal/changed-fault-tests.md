@@ -23,7 +23,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 
 | test | what had been lost | now |
 |---|---|---|
-| `Fill`, and every test that calls it | It waited out `ErrFull`, and replaced commands that expired. | Any error failed the test, until [it was eased again](#changes-since-5d0f4bcf). |
+| `Fill`, and every test that calls it | It waited out `ErrFull`, and replaced commands that expired. | Any error fails the test. |
 | `TestNoErrorThatDeniesSavingMatchesACommandThatWasSent` | The client no longer had to take 2,000 commands at once. | It has to. |
 | `TestDeafStreamsHoldUpNoReceipt`, `TestABadOrDeafStreamHoldsUpNoOther`, `TestFramesMayBeCutAnywhere` | They resent after a refusal. | One refusal fails them. |
 | The lab's `TestRunWithFaults` and `TestRunAcrossMachines` | A client could be too busy at 200 commands/s. | That option is gone. |
@@ -142,23 +142,6 @@ Each story of a double payment was held against the new code, and [several paid 
 | `TestALinePastItsFilesEndIsNeverShownAsBooked` | `denied` for `invalid` after the upgrade | As strict |
 | The checker's traffic | 3 in 4 settlements by reference, for 1 in 2 | As strict, since a new hold answers only to that |
 
-## Admission's tests, since 9981875a
-
-They changed with [the new window](a-pause-is-no-overload.md). This review is model-labelled.
-
-| test | change | verdict |
-|---|---|---|
-| The window in an overload, after a stall, and on a longer way | A model with clients' credit and shedding | As strict: the same loads and limits, with more seeds or assertions |
-| `TestAHostThatMostlyStandsStillIsNotTakenForOverload` | Renamed, on that model | Stricter: it also allows no refusal |
-| `TestTheWindowStaysOutOfTheWayOfAHighRate` | The capacity under 450,000 a second rose from 900,000 to 2 million | Was milder, since the stall drained sooner. The old case is back, and passes. |
-| `TestALastingOverloadCutsTheCreditUntilItEnds` | It offers twice the lane's rate by the clock | The old workload offered less than the lane could save, so the test was wrong. The assertions are the same. `TestABacklogThatTheLaneKeepsUpWithIsNotRefused` keeps that workload, and demands that all is saved. |
-| `TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder` | It checks every command | Stricter |
-| `TestALightStreamWaitsForNoRoundOfBusyOnes` | It lets the window fill first | As strict: the light command must still be the first to enter |
-| `TestABacklogOfExpiredIDsOpensTheWindowAgain` | A real overload shuts the window | Was milder: with its bug put back it passed, in 140 ms against 40. Its limit is now 100 ms of simulated time, and was 5 s. |
-| `TestAFullIntakeRefusesClientsUntilItHasAnswered` | It followed the constant | Was milder, since any bound would pass. It pins 28 MiB now. |
-| `TestABottleneckThatWorksInBatches` | New. One assertion, on slow syncs, became an expected failure | Its limit was kept, and 80% of the capacity is still demanded |
-| `TestACrowdsHellosShareOneRateAndTheRestAreTurnedAwayAtOnce` | New. It waits for the crowd to be accepted | Right for the limit on hellos. It does not cover a voter's wait behind a crowd's accepts. |
-
 ## Changes to the lab that move its figures
 
 None changes what the judge demands, and latency still counts from the time at which a command was due. But each improves a figure with no change to the product,
@@ -173,98 +156,3 @@ so two builds can be compared only under one build of the lab.
 | Packets are carried on their senders' processors with a short time slice, and memory is warmed for heaps too | Rate and p99 | Fair. The peers get both. |
 | Senders share a client through a funnel | The highest rate | Fair to the cluster. A program that calls one client from many threads gets less. |
 | `BenchmarkBesideAbuse` gives voters, abusers and the timer their own cores | An honest client's p99 | Fair, but not comparable with earlier runs. |
-
-## Seven changes since e0dc65d7
-
-This review is model-labelled, and by reading only: nothing was run. None of the changes was found to hide a fault of the product.
-
-| test | change | verdict |
-|---|---|---|
-| The simulator's `outrun` and `noteRelived` | More images are gone back to. A reverted machine that is fit again counts as current | `outrun` is stricter than at e0dc65d7. `noteRelived` came after two failures and is milder in one point: the operator now vouches for that disk. That is fair, since the fault model already took the seat for recovered, and the notary must accept the disk's last stamp. `callRoll` and the checks for forks still judge the permit. The simulator does not itself compare the two lives' writes. |
-| `TestAHedgeBeatsAnotherVotersVotesOnlyIfItWasAhead` | Replaced by `TestAnyTwoRecordersFavourTheDecidedValue` and `TestOfTwoJournalsTheOneWithACertifiedVoteWins` | Stricter: it pinned a wrong order, and they judge by what was decided. Both stop at `Votes.Compare`, short of fence files and `takeVotes`, and neither has a leader that goes back while it runs. |
-| `TestTheJournalsOfTwoHedgersShowWhichHedgeIsAhead` | It uses `Votes.Compare`, on synced records only | As strict: the same times, and the winner must be certified |
-| `admission-1` | Part of `TestABottleneckThatWorksInBatches` | Stricter: the same seeds, loads and times, and it must now pass. The model's passing does not show that `capped-disks` always recovers within a second, and [it does not](admission-by-rate.md#not-solved). |
-| `TestAnArchiveThatHangsStopsNoFile` | Replaced by `TestAnArchiveThatHangsStopsOnlyLinesWithoutAReference` | The same fault, with one outcome reversed on purpose: the old one could pay a line twice. Both runs must end, and a line with a reference must be booked. `TestALineThatMayRepeatAPaymentTooFarBackIsNotSent` checks that a stopped line is not paid. |
-| `TestALookAtTheVotersDoesNotWaitOutAPausedLearner` | 500 ms for 10 s | Stricter. It still retries, but no look that waits out `silentGrace` can pass. |
-| `TestAmongManyScatteredAccountsEachBalanceAndAbsenceIsProved` | It waits after each 5,000 of its 70,000 commands | The test was wrong: it could pass the documented `MaxPending` of 65,536. Its accounts and assertions are the same. The burst is milder, and is not its subject. |
-
-### Can a successor still follow a losing vote?
-
-With two current journals and one value from the leader, we found no way. It can in these cases, none of which was reproduced.
-
-- **A leader that went back to a snapshot sent two values for one slot (R3).** Each survivor voted for one, and only the lost leader held the first one's certificate.
-  Step, priority and proposer tie, so `compareAtParting` gives 1 both ways, and the order of the fence files chooses. The two recorders cannot tell, so `found` should refuse or ask for the receipt.
-- **One of two journals is stale in that slot.** It can outrank the one that signed the receipt.
-- **Only one voter survives,** and the lost two decided otherwise. The manual says so.
-
-The first two contradict the manual's word that an uncertified receipt holds "if the surviving voter signed it", and are not among the known issues.
-
-## The client's tests under the race detector
-
-On a starved host `TestNoChangeToAStreamGetsPastItsFollower` reported a posting that differed from the truth. It showed another owner's legs with their memo, which the recorded stream does not hold.
-So it came from a history that the liar had read with its own rights, and was proved and true. The test now takes that one movement for its hidden form, if it equals an admin's honest read. A model's review found the first version, without that comparison, weaker.
-Two tests ran out of time in the same run. No limit changed, but the two tests of size, with 70,000 accounts and 60,000 movements, now run only without the detector.
-The second fails under it even on a quiet machine, where a node needs over the client's 10 s for its first pages. So large backlogs have no check for races.
-
-## Changes since d555b58c
-
-This review is model-labelled, by a model that wrote only one of the changes. It read the old and new tests side by side, and every test name that has gone. None was found to hide a fault.
-
-| test | change | verdict |
-|---|---|---|
-| `TestARotationRevokesAKeyThatACopyOfTheRootHasMade` | Alice is issued anew, where her old key used to go on working | **Milder.** The thief has her key too, and a renewal now replaces a key. The second key must still be refused, now also after her return. The old assertion cannot be kept under rules 3 either: that was tried, and `rotate-ca finish` refuses there. |
-| `TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce` | After one failure in 24, its count begins once the learners have dropped what the voters had | **Milder for a pack that came with a snapshot,** and as strict for every later one. That the old test was wrong is likely, but was not reproduced. Any other cause still fails it. |
-| `TestACandidateThatTrailsIsSeatedOnlyIfItDoesNotDrawLevel` | A new rule | Stricter, since it pins the very look. The rule is less patient: a candidate 300 ms behind is seated after 200 ms without gain, where it waited 3 s. |
-| `TestALeaderThatKeepsPausingBrieflyKeepsTheLead` | Replaced by `…HandsOverOnceAndUnforced` | The outcome is reversed on purpose. Stricter: the same seed and pauses for twice as long, one change of term, no hedge, and a bound on latency. |
-| `TestAPageThatLeadsToItselfIsReportedAsDamage` | Replaced by `TestNoFaultOfAPageGivesAWrongAnswer` | Stricter: four faults on every page. The old file format is gone. |
-| The branch's older value, restored file and damaged key | The error comes from the read | The same faults, and no wrong answer. A start no longer finds the damage; the first read does. |
-| The judge's `files.json.gz` | Recorded anew | No planted breach was removed, and two were added. |
-| `TestABatchFromBeforeRunsWereNearIsSkippedOrJudged` | Replaced by `TestACutSkipsAReferenceWithNoSearchOnceARunIsClaimed` | It stood in for the core, and the new one runs the core. |
-| Enrolment's tests of reservations, old folders, fast clocks and roots by date | Replaced in `listing_test.go` | They asked the command to refuse. The new ones let it go on, and ask the voters to refuse the key, which is stricter for the cluster. An operator learns later that a key is useless. |
-| `TestACommandThatAVoterTookBeforeARevocationIsNotLoggedAfterIt` | Now `TestACommandThatIsLoggedAfterItsSendersRevocationIsDenied` | The same steps, and it must pass. |
-| Three tests of `ca.pem` | They run under rules 3 | The same assertions. Rules 4 have `TestAVoterLogsWhatItsCAFileBarredWhileTheLogWasStopped`, which does not restart a voter on an older file while the log is still stopped. |
-| Two tests of invented reports | `TestNoLearnerInventsChangesOrRepeatsAnothersReport` | Stricter: four forgeries by three callers, and a true report must pass. |
-| `TestAClientReadsOnlyItsOwn` | The stranger is a third client | As strict for a stranger. The payee's rights changed on purpose, and are pinned. |
-| `TestEveryLieAboutTheLedgerIsRefused` | A deadline for each call | The old test was wrong: after its one deadline every lie looked refused. |
-| The early link, the backup's pace, the zeros' 10 ms grid, three renewals' setups and messages, a learner's `ca.pem` | They follow the product | As strict |
-| `TestAnOutgoingVotersDiskIsKeptAfterAGiveUp` | After a failure, the newcomer drops the pack first | The old test was wrong: it raced with a newcomer that rightly saved the pack again. The refusal must now also name the index. |
-| The simulator's `doomed` | After a failure, it also asks about the process's open call | The reviewer's own change; [its reason](testing-spares-and-faltering.md#the-checker-and-the-simulator). A hundred other seeds had the same counts of losses with and without it. |
-| The lab | A named seat's spare has its notary; a late learner does not stop the load; more packet workers; fewer clients confirm in `national-peak` | No check is milder. Swap times and crowds' figures cannot be compared with earlier ones. |
-
-Four later changes also had a second reader (model-labelled), who found each as strict as before: the simulator's `doomed`, which gave two seats a loss at once; the helper `redate`; the audit's bound on ids;
-and `TestAnOutgoingVotersDiskIsKeptAfterAGiveUp`, which raced a voter that rightly saved the pack again.
-
-## Changes since 5d0f4bcf
-
-This review is model-labelled, by a model that wrote none of the changes. None was found to hide a fault, but `Fill` now could. A verdict is by reading, unless it names a planted bug.
-
-| test | change | verdict |
-|---|---|---|
-| `TestAWideGapIsFetchedFromSeveralSources` | At most one refusal, and no shares, since the host's timing now decides who is asked | As strict together with `TestEqualSourcesShareAGapAndAForgerIsHeardOnce`, but shares are checked only in simulated time. Both failed when the forger was kept, and the new one when only one source was asked. |
-| `TestASourceIsTooSlowOnlyBesideAQuickerOne` | Gone with equal turns | Its successors are stricter. `TestBadSourcesHardlyDelayAFetchFromQuickOnes` failed when no range was late, and `TestLittleIsFetchedTwiceFromVotersOrOverAFullLink`, narrowly, when lateness was a fixed time. |
-| `TestNeitherAStragglerNorABoasterSetsTheNextLap`, and three tests fitted to new types | The lap goes to the furthest plausible source | As strict: the same inputs, and one exact outcome |
-| Three tests of whom a voter turns to | In simulated time | As strict: the bodies are the same. On a starved host the voter could rightly turn elsewhere. |
-| `killDuring` | The sender and the voters run in turns | The old one was wrong, since the sender could finish first. Stricter: it must die of the kill. The kill now always finds the voters paused, and that lines are then in flight is not asserted. |
-| The judge's `inOwnHistory` | It does not ask about entries past a stuck schedule's log | The old one was wrong. No schedule passes that failed before, since a stuck one always fails its recovery. |
-| `TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll` | After a failure, its reader has 2 minutes for 10 s | **Milder in time,** with the same bound on what is read. The fault behind it is mended, and `TestAStreamGoesOnWhileAnyAccountGetsAPage` keeps the default patience, for two accounts. |
-| `TestAFullIDWindowStopsOnlyNewCommands` | A horizon of 15 s for 5, and 5 s for the refusal, which had 1 | **Milder in time,** with the same assertions. It had not failed, but a starved host could miss the second. |
-| `TestAResultThatTwoVotersDisputeIsUnknown` | The error may not also say that nothing was sent | Stricter |
-| Waits for a free address, a witness, unproven voters, a connection and the browser; a pause while an archive is copied | Set-up only | As strict |
-| The conformance suite's `tellEach` | A trial in which a true answer passed is repeated | The old one was wrong: it blamed a client for taking a true receipt. False data still fails at once. **Milder** in two points: a barrier's place and path, which came only by chance, are falsified only in `TestEveryNearMissOfAValidProofIsRefused`, and a field that clients may ignore need not come again. |
-| `TestClosingEndsAPaymentThatIsUnderWay` | Part of `TestAllTriesUnderOneIDHaveOneOutcome` | The same assertion, on a payment that the ledger refuses |
-| `TestAVoterNamesTheLearnersThatLagLeast` | New | It failed with the random order put back in `currentFirst`. It does not go through `Peers`, and passed with a shuffle planted there. |
-| The three `TestFetcher…` tests | In simulated time | As strict: the bodies are the same |
-| `TestAFileGoesOnWhileOneResponseIsArriving` | After two failures, its client connects before the job | As strict for a slow answer, and **milder** for a cold start, which three tests with 5 s of patience still cover. That the handshakes caused the failures is inferred. |
-| `Fill`, and so `Prune` | After two failures under stalls, it replaces a command that ends as expired or unknown once its id is past the horizon | **Milder, and not restored.** Such a refusal is right, so the old one was wrong on a stalled host. But nothing checks that the host stalled: a cluster that itself holds a command past the horizon now passes, any number of times until the deadline. |
-
-## Three late changes
-
-This review is model-labelled, by a model that wrote none of the changes. It is by reading only.
-
-| test | change | verdict |
-|---|---|---|
-| `Fill`, and so `Prune` (e8631db1, e6f2560f) | After failures, a filler that ends expired or unknown past its horizon is replaced | **Milder,** and the row above that says "any error fails the test" no longer holds. The expiry that failed it was right: the log stood at 1,605 entries for over 8 s, with syncs of over a second and a horizon of 5 s. But nothing checks that the host stalled. A product that stalls, or loses a command until its id expires, now passes if the replacements are saved within two minutes. Any cause of `ErrUnknown` is excused past the horizon, and such a filler may be saved too, so `Fill` can exceed its count. That path was not run. A strict form would replace a filler only after a measured stall of the host. |
-| `TestAFileGoesOnWhileOneResponseIsArriving` (5d55e68c) | After failures, the client connects before the job | As strict for its subject: the same line, file, patience and assertion, and an earlier stall earns no skip. **Milder for a cold start** within 1.5 s; three others still start cold, with 5 s. The recorded failure was in the first read, before any line was sent. That handshakes took the time is likely, but not shown. |
-| The `Fetcher`'s three tests (7974ddd6) | In simulated time, over pipes | As strict: the same faults and assertions, though on no real socket. The old ones were wrong to need an answer within the product's 2 s on a starved core. |
-
-Both readers found the change to `Fill` and `Prune` milder, since it would pass a stall of the product too. It is reverted.

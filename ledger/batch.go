@@ -149,7 +149,7 @@ func (b *book) roomForLines(n *name, x *batch, rows int) bool {
 		own = n.openBlocks
 	}
 	if x != nil {
-		rows -= x.lines.room()
+		rows -= b.roomIn(&x.lines)
 		if b.batchRow(x).u64(batchClosedAt) != 0 {
 			blocks = len(x.lines.blocks)
 		}
@@ -195,13 +195,10 @@ func (b *book) bookRunLine(x *batch, c Command) Result {
 	}
 	r := b.batchRow(x)
 	waived := r.u64(batchWaivedAt)
-	if entry := b.equalPayment(&b.hasher, &b.runs.search, x.owner, x, c); entry != 0 && entry >= waived {
+	if entry := b.equalPayment(&b.hasher, x.owner, x, c); entry != 0 && entry >= waived {
 		return Result{Code: Overlap, Entry: entry}
 	}
 	plain, reference := Unwrap(c)
-	if !b.seesOldLine(x.owner, plain) {
-		return Result{Code: TooOld}
-	}
 	var room [1]Transfer
 	payments := paymentsOf(plain, &room)
 	if r.u32(batchBookedAt) == math.MaxUint32 || !b.roomForLines(x.owner, x, max(1, len(payments))) {

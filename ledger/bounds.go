@@ -9,35 +9,30 @@ const (
 	boundMandates // on a name's accounts
 	boundFiles    // and batches
 	boundRanges
-	boundReferences // that are dated; see [book.divideReferences]
+	boundReferences // that are dated
 	boundAllAccounts
 	boundUndated
 	boundOpenLines
 	boundClosedLines
 	boundPayments // by hand
-	boundRecent   // dated references in the window, once there are runs
 
 	boundCount
 	boundsOfNames = boundReferences // those before this are counted for each name
 )
 
 var boundNames = [boundCount]string{
-	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments", "recent_references",
+	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments",
 }
 
 type bounds [boundCount]uint64
 
-var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 22}
+var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20}
 
-func readBounds(logged map[string]uint64, version uint64) bounds {
+func readBounds(logged map[string]uint64) bounds {
 	b := defaultBounds
 	for i, name := range boundNames {
-		most := uint64(MaxRecords)
-		if version >= 4 && bound(i) == boundAllAccounts {
-			most, b[i] = MaxAccounts, MaxAccounts
-		}
 		if value, set := logged[name]; set {
-			b[i] = min(value, most)
+			b[i] = min(value, MaxRecords)
 		}
 	}
 	return b

@@ -38,7 +38,7 @@ func checkName(field, name string) error {
 		valid = isLetterOrDigit(name[i]) || strings.IndexByte("._@-", name[i]) >= 0
 	}
 	if !valid {
-		return fmt.Errorf("no credential can have the %s %.80q: an owner's name, without any +label, is 1 to %d letters, digits and . _ @ -, and starts with a letter or digit", field, name, MaxName)
+		return fmt.Errorf("no credential can have the %s %.80q: a name is 1 to %d letters, digits and . _ @ -, and starts with a letter or digit", field, name, MaxName)
 	}
 	return nil
 }

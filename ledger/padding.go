@@ -1,11 +1,8 @@
 package ledger
 
 import (
-	"iter"
 	"math/bits"
 	"strings"
-
-	"tally/internal/references"
 )
 
 // A spreadsheet saves the reference 000417 as 417. They stay two references, but do not tell two equal payments apart.
@@ -34,26 +31,16 @@ func (b *book) notePadding(n *name, text string) {
 	}
 }
 
-// spellings yields the other texts of a number: the one without leading zeros, and those of the lengths whose bits are set.
-func spellings(text string, padded uint64) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		if !isNumber(text) {
-			return
-		}
-		digits := Unpadded(text)
-		for lengths := (padded>>len(digits) | 1) << len(digits) &^ (1 << len(text)); lengths != 0; lengths &= lengths - 1 {
-			if !yield(strings.Repeat("0", bits.TrailingZeros64(lengths)-len(digits)) + digits) {
-				return
-			}
-		}
-	}
-}
-
 // paddedTwin gives the newest entry that booked this command and date under the same number with other leading zeros, or zero.
-func (b *book) paddedTwin(s *references.Search, n *name, reference Reference, plain Command) (newest uint64) {
-	for twin := range spellings(reference.Text, b.payer(n).u64(payerPaddedAt)) {
-		key := b.referenceKey(n.text, twin)
-		if entry, booked, known := b.bookingIn(s, key); known {
+func (b *book) paddedTwin(n *name, reference Reference, plain Command) (newest uint64) {
+	if !isNumber(reference.Text) {
+		return 0
+	}
+	digits := Unpadded(reference.Text)
+	lengths := (b.payer(n).u64(payerPaddedAt)>>len(digits) | 1) << len(digits) &^ (1 << len(reference.Text))
+	for ; lengths != 0; lengths &= lengths - 1 {
+		key := b.referenceKey(n.text, strings.Repeat("0", bits.TrailingZeros64(lengths)-len(digits))+digits)
+		if entry, booked, known := b.booking(key); known {
 			if contents, _ := hashContents(nil, key, reference, plain); contents == booked {
 				newest = max(newest, entry)
 			}

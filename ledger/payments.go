@@ -6,8 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-
-	"tally/internal/references"
 )
 
 // From version 4 on the ledger notes each payment under its owner, accounts and amount, so that one look-up tells
@@ -124,7 +122,7 @@ func (b *book) outside(at slot, batch *batch) uint64 {
 
 // equalPayment gives the newest entry outside a batch that made one of a line's payments, or zero. Where both have
 // references, those decide and the contents do not. So they do once the line's own reference is booked.
-func (b *book) equalPayment(h *paymentHasher, s *references.Search, n *name, batch *batch, line Command) (entry uint64) {
+func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Command) (entry uint64) {
 	plain, reference := Unwrap(line)
 	var room [1]Transfer
 	payments := paymentsOf(plain, &room)
@@ -143,25 +141,16 @@ func (b *book) equalPayment(h *paymentHasher, s *references.Search, n *name, bat
 		}
 	}
 	if len(payments) > 0 {
-		entry = max(entry, b.paddedTwin(s, n, reference, plain))
+		entry = max(entry, b.paddedTwin(n, reference, plain))
 	}
-	if entry == 0 && len(payments) > 0 && b.hasOldLines(n) {
-		entry, _, _ = b.bookingIn(s, b.lineKey(n.text, ContentsOf(plain)))
+	// Versions 2 and 3 remembered the lines of files among the references.
+	if entry == 0 && len(payments) > 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {
+		entry, _, _ = b.booking(b.lineKey(n.text, ContentsOf(plain)))
 	}
 	if entry != 0 && reference.Text != "" {
-		if _, _, booked := b.bookingIn(s, b.referenceKey(n.text, reference.Text)); booked {
+		if _, _, booked := b.booking(b.referenceKey(n.text, reference.Text)); booked {
 			return 0
 		}
 	}
 	return entry
-}
-
-// hasOldLines says that a name may have lines of files among its references, where versions 2 and 3 remembered them.
-func (b *book) hasOldLines(n *name) bool {
-	return n.blockCount()+len(n.runs) > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0
-}
-
-// seesOldLine is [book.sees] for such a line. A line's other spellings are searched with its reference, which is checked when it is booked.
-func (b *book) seesOldLine(n *name, plain Command) bool {
-	return !b.hasOldLines(n) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
 }

@@ -29,9 +29,6 @@ const (
 	queryHoldPlaces
 	queryMandatePlace
 	queryMaySee
-	querySlots
-	querySearched
-	queryNumbers
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -73,7 +70,6 @@ type Location struct {
 	Account Account
 	Open    bool
 	// Tabled is set under rules 2. Slot is then that of the account or, if it is not open, of its gap.
-	// It is the highest there is if that gap has no row.
 	Tabled bool
 	Slot   machine.Slot
 }

@@ -12,7 +12,6 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
-	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
 )
@@ -23,7 +22,7 @@ const (
 	// readsAll see every entry and account. Nodes hold the whole log anyway.
 	readsAll = pki.Reader | pki.Node
 	// readsOwn are let in, and then a client sees only its own commands and accounts.
-	readsOwn = readsAll | pki.OfOwner
+	readsOwn = readsAll | pki.Client
 	// readsHeads see certificates and memberships, which say nothing of any command.
 	readsHeads = readsOwn | pki.Admin
 )
@@ -34,7 +33,6 @@ const maxWait = 5 * time.Second
 // reading is one read that has been let in.
 type reading struct {
 	*Server
-	store       *store.Store // its reads end with the call
 	caller      machine.Caller
 	certificate *x509.Certificate
 	fresh       demand
@@ -62,7 +60,6 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 		return r, err
 	}
 	s.reads.Add(1)
-	r.store = s.store.For(ctx)
 	if fresh.Barrier || fresh.MinSize > s.Replica.View().Size { // no other read waits
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxWait)
@@ -82,8 +79,7 @@ func (r reading) checkHolder() error {
 	if r.certificate == nil {
 		return nil
 	}
-	_, _, err := r.checkCaller(r.certificate, r.view.Time)
-	return turnAway(err)
+	return turnAway(r.trust().check(r.certificate, r.view.Time))
 }
 
 // beginProof is begin for a read whose answer needs a certificate.
@@ -117,40 +113,10 @@ func (r reading) record(index uint64) (store.Record, error) {
 		return record, failure(err)
 	}
 	// The voters' own entries carry a seat's name, which a client could share.
-	if e := record.Entry; r.caller.ReadsAll || verify.Owner(e.Submitter) == r.caller.Name && e.Kind.FromClient() {
-		return record, nil
+	if e := record.Entry; !r.caller.ReadsAll && (verify.Owner(e.Submitter) != r.caller.Name || !e.Kind.FromClient()) {
+		return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
 	}
-	if shown, err := r.inOwnHistory(record); shown || err != nil {
-		return record, err
-	}
-	return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
-}
-
-// inOwnHistory reports whether the history of one of the caller's accounts shows an entry whole, as it does a payment to it.
-func (r reading) inOwnHistory(record store.Record) (bool, error) {
-	if !r.runsLedger || ledger.SightOf(record.Entry, r.caller.Name) != ledger.Shown {
-		return false, nil
-	}
-	for _, account := range touchedBy(record.Entry.Command, verify.ParseOutcome(record.Result)) {
-		if location, err := r.locate(&account); connect.CodeOf(err) != connect.CodePermissionDenied && (err != nil || location.Open) {
-			return err == nil, err
-		}
-	}
-	return false, nil
-}
-
-// touchedBy lists the accounts that a command has changed. Of a range that it has opened, which has one owner, it lists the first.
-func touchedBy(command []byte, outcome verify.Outcome) (accounts []uint64) {
-	for _, line := range outcome.Lines {
-		accounts = append(accounts, line.Account)
-	}
-	parsed, _ := ledger.ParseCommand(command)                                      // Bytes that are no command have changed nothing.
-	if t, isTransfer := parsed.(ledger.Transfer); isTransfer && !outcome.Stamped { // Rules 1 have no lines.
-		if result, err := ledger.ParseResult(outcome.Result); err == nil && result.Code == ledger.OK {
-			return []uint64{t.From, t.To}
-		}
-	}
-	return accounts
+	return record, nil
 }
 
 // failure gives an error of the layers below its code. What is not the caller's fault is

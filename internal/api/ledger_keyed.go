@@ -9,7 +9,6 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/ledger"
-	"tally/verify"
 )
 
 // GetHold implements LedgerService.
@@ -25,7 +24,7 @@ func (s *Server) GetHold(ctx context.Context, request *tallyv1.GetHoldRequest) (
 	h, found, proof, err := readKeyed(ctx, &r, request.GetAttest(), ledger.HoldQuery(id), func(rows *rowReader) (h ledger.HoldState, _ bool, _ error) {
 		id := id
 		if id.Reference != "" {
-			id.Placer = cmp.Or(verify.Owner(id.Placer), r.caller.Name)
+			id.Placer = cmp.Or(id.Placer, r.caller.Name)
 		}
 		now, _, err := askLedger[ledger.HoldPlaces](&r, ledger.HoldPlacesQuery(id))
 		if err != nil {
@@ -52,7 +51,7 @@ func (s *Server) GetMandate(ctx context.Context, request *tallyv1.GetMandateRequ
 	if request.Account == nil {
 		return nil, missing("account")
 	}
-	account, name := request.GetAccount(), cmp.Or(verify.Owner(request.GetName()), r.caller.Name)
+	account, name := request.GetAccount(), cmp.Or(request.GetName(), r.caller.Name)
 	m, found, proof, err := readKeyed(ctx, &r, request.GetAttest(), ledger.MandateQuery(account, name), func(rows *rowReader) (m ledger.MandateState, _ bool, _ error) {
 		at, _, err := askLedger[ledger.Place](&r, ledger.MandatePlaceQuery(account, name))
 		if err == nil {

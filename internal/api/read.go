@@ -70,7 +70,7 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	index, found, err := r.store.Lookup(id)
+	index, found, err := s.store.Lookup(id)
 	if err != nil {
 		return nil, failure(err)
 	}
@@ -101,8 +101,8 @@ func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclu
 			return nil, err
 		}
 	}
-	leaf, leafErr := r.store.Leaf(index)
-	proof, proofErr := r.store.ProveInclusion(store.EntryTree, index, r.view.Size)
+	leaf, leafErr := s.store.Leaf(index)
+	proof, proofErr := s.store.ProveInclusion(store.EntryTree, index, r.view.Size)
 	response.Leaf, response.Proof = leaf[:], hashes(proof)
 	return response, failure(errors.Join(leafErr, proofErr))
 }
@@ -115,8 +115,8 @@ func (s *Server) ProveConsistency(ctx context.Context, request *tallyv1.ProveCon
 	if err != nil {
 		return nil, err
 	}
-	root, rootErr := r.store.Root(store.EntryTree, 0, old)
-	proof, proofErr := r.store.ProveConsistency(store.EntryTree, old, r.view.Size)
+	root, rootErr := s.store.Root(store.EntryTree, 0, old)
+	proof, proofErr := s.store.ProveConsistency(store.EntryTree, old, r.view.Size)
 	return &tallyv1.ProveConsistencyResponse{Verified: r.verified(), Certificate: r.note(), OldRoot: root[:], Proof: hashes(proof)},
 		failure(errors.Join(rootErr, proofErr))
 }
@@ -140,12 +140,8 @@ func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tal
 	if err := r.awaitLogTime(ctx, request.GetAtTimeMs()); err != nil {
 		return nil, err
 	}
-	query, err := r.searched(ctx, request.GetQuery())
-	if err != nil {
-		return nil, err
-	}
 	same := s.Replica.SameState()
-	answer, found, err := r.query(query)
+	answer, found, err := r.query(request.GetQuery())
 	if err == nil {
 		err = r.confirmView(ctx, same)
 	}

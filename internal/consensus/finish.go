@@ -3,7 +3,6 @@ package consensus
 import (
 	"math/rand/v2"
 
-	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -11,7 +10,11 @@ import (
 type Unfinished struct {
 	// Blocks have certificates that only the journal recorded.
 	Blocks []verify.Block
-	Votes  // in the slots after them
+	// Tails are those of the slots after them, which the voter knew to be decided or voted for. By R5 every
+	// certificate that bears its signature is of one of them, or lies no later than the last block.
+	Tails []verify.Tail
+	// Decided is how many of the tails it knew to be decided.
+	Decided int
 	// Runs are those slots' entries, less a membership entry at the end, which needs its own certificate (R8).
 	Runs []verify.Run
 }
@@ -36,7 +39,6 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 			runs = runs[:len(runs)-1]
 		}
 		u.Tails, u.Runs = append(u.Tails, l.tail), append(u.Runs, runs...)
-		u.Contests = append(u.Contests, c.slots[position.Of(l.tail)].contest(l.value))
 	}
 	return u, nil
 }

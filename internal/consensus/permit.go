@@ -16,10 +16,9 @@ type PermitID uint64
 // Permit is an operator's word that two of the processes that it names run on current disks (R10).
 // It lives only in their memory, so no disk, copy or restart can bring one back.
 type Permit struct {
-	ID      PermitID
-	Epoch   verify.Epoch
-	Keys    [seats]verify.PublicKey // each process's own key, listed or asked for; zero for a seat that is left out
-	Vouched [seats]bool             // which of those processes are vouched for
+	ID    PermitID
+	Epoch verify.Epoch
+	Keys  [seats]verify.PublicKey // each process's own key, listed or asked for; zero for a seat that is left out
 
 	unattended bool // the voters made it themselves, on their notaries' word (R17)
 }
@@ -34,9 +33,6 @@ func (c *Core) Resume(p Permit) error {
 	if !c.voting() || p.ID == 0 || p.Epoch != c.members.Epoch || p.Keys[c.me] != c.key {
 		return ErrPermit
 	}
-	if c.guard.NoteResume(p.Vouched) {
-		c.journal.needed = max(c.journal.needed, c.journal.written+1)
-	}
 	c.takePermit(p)
 	return nil
 }
@@ -50,7 +46,7 @@ func (c *Core) takePermit(p Permit) {
 // startUnattended is R17. Each voter derives the same id from the three keys, and a quorum needs all three to hold it, so any one can veto.
 func (c *Core) startUnattended() {
 	// An operator's permit has its time first. One that names a process that has gone must not stand in the way for ever.
-	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.PermitTime() {
+	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.Stranded() {
 		return
 	}
 	if c.permit.unattended && c.guard.Veto() != nil {
@@ -130,14 +126,13 @@ type Disk struct {
 	Key          verify.PublicKey // zero until the mark names it
 	Voting       bool             // it holds a seat, and has not been displaced
 	Proven, Lost bool
-	Vouched      bool // as in rollback.Guard
 	Permit       PermitID
 	Unattended   bool // the permit is the voters' own
 }
 
 // Disk describes this process.
 func (c *Core) Disk() Disk {
-	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.guard.Lost(), Vouched: c.guard.Vouched(), Permit: c.permit.ID, Unattended: c.permit.unattended}
+	d := Disk{Voting: c.voting(), Proven: c.proven(), Lost: c.guard.Lost(), Permit: c.permit.ID, Unattended: c.permit.unattended}
 	if c.journal.started() {
 		d.Key = c.key
 	}

@@ -11,15 +11,13 @@ type progress struct {
 	heard            bool
 	lagging          bool // too far behind to take commands, hedge or be admitted
 	following        bool
-	selfReliant      bool          // its last certificate did not come by the feed
-	fedUntil         time.Duration // a voter that is current follows no longer
+	selfReliant      bool // its last certificate did not come by the feed
 
 	at           time.Duration // of the last certificate
 	deafAt       time.Duration // when this process was last held up, or heard nobody
 	excusedAt    time.Duration // until when its own batches were late through its own fault
 	detour       time.Duration // the longest round trip to its nearest peer since then
 	crowdedUntil time.Duration
-	mendingUntil time.Duration
 	graceUntil   time.Duration // it takes commands until then, even if it is not current
 	wokeAt       time.Duration
 	statusAt     time.Duration
@@ -58,19 +56,15 @@ func (c *Core) judgeProgress() {
 	if c.seated() && c.current() {
 		p.graceUntil = c.now.Mono + timing.Grace()
 	}
-	if !p.following || !c.current() {
-		// By then the feed has brought every batch that its peers held back before they knew it to be current.
-		p.fedUntil = c.now.Mono + timing.Keep/2 + 3*c.quickest()
-	}
 	waited := c.since(p.since)
 	c.excuse(c.base.order.next.Before(p.target) && waited > timing.Behind())
 	if c.base.order.next.Before(p.target) {
 		// While its peers' messages carry it forward, the feed would only bring the same bytes again.
-		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind() && !c.crowded()
+		p.following = p.following || waited > timing.Lagging() || min(waited, c.since(p.at)) > timing.Behind() && !c.queueing().Crowded
 		if p.following {
 			c.stir() // it may get no batches, but the log is not idle
 		}
-		p.lagging = p.lagging || waited > timing.Lagging()
+		p.lagging = (p.lagging || waited > timing.Lagging()) && !c.stranded()
 		return
 	}
 	// A slow target says nothing of the next one, and a first one may be far off.
@@ -78,9 +72,25 @@ func (c *Core) judgeProgress() {
 	if p.heard && timed && waited <= timing.Lagging() {
 		p.lagging = false
 	}
-	// On full links the feed delays the lanes, and so would bring each slot first for ever.
-	p.following = p.following && !p.selfReliant && c.now.Mono < p.fedUntil
+	p.following = p.following && !p.selfReliant
 	p.target, p.since = p.furthest, c.now.Mono
+}
+
+// stranded reports that this voter and a peer have long stood at one slot. They are a quorum, and can decide again what only
+// the third has certified, if its feed is out of reach. It must be proven too, and have counts, or it could not find out a snapshot of either (R9).
+func (c *Core) stranded() bool {
+	if !c.guard.Counting() || !c.seated() || !c.proven() || c.since(c.progress.at) < c.cfg.Timing.Stranded() {
+		return false
+	}
+	level := false
+	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
+		s := c.statusOf(seat)
+		if s == nil || s.Key != c.members.Seats[seat].Key {
+			return false
+		}
+		level = level || s.Certified == c.base.order.next
+	}
+	return level
 }
 
 // isolated reports that no peer has been heard for long. What comes first after that has waited on the way.

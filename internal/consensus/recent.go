@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -20,11 +19,10 @@ type recentSlot struct {
 }
 
 // farBehind reports that a peer is catching up, and will not reach this voter's next batches while it keeps them.
-// The feed brings them to it later, and needs the room on the link. While this voter is stalled the quorum may need the peer,
-// which then gets them if it can be retold what it lacks. Any other could not use them, and they would lengthen the stall.
+// The feed brings them to it later, and needs the room on the link. One that the quorum may need gets them anyway.
 func (c *Core) farBehind(seat int) bool {
 	s := c.statusOf(seat)
-	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() && !s.Certified.Before(c.recent[0].At) {
+	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() {
 		return false
 	}
 	// Over a slow link its status is old news, and it may be nearer than that says.
@@ -61,20 +59,6 @@ func (c *Core) retell(seat int) {
 		c.sendSlot(to, s)
 	}
 	c.pushBatches(seat, c.have(), room)
-}
-
-// proveBase sends the last certificate to each peer that may lack it. This voter's status tells them that it is ahead, so they wait,
-// and they may be unable to call its feed. But one of them signed that slot, and so has all else in its journal (R5).
-// If that one has forgotten it, this finds it out, provided that there are counts (R9).
-func (c *Core) proveBase() {
-	for seat, s := range c.members.Seats {
-		if seat == c.me || c.fresh(seat) && !c.peers[seat].status.Certified.Before(c.base.order.next) || !c.guard.Counting() || c.proof.Cluster != c.cluster {
-			continue
-		}
-		for _, signature := range c.proof.Signatures {
-			c.send(s.Identity, Signature{position.Of(c.proof.Tail), c.proof.Chain, signature})
-		}
-	}
 }
 
 func (c *Core) sendSlot(to string, s recentSlot) {

@@ -23,7 +23,6 @@ const (
 // Counts are totals since the process started.
 type Counts struct {
 	Certificates, Terms, Hedges, SlowDecisions uint64
-	SecondCopies                               uint64 // of batches, passed on or sent again
 }
 
 // SeatReport is what a voter knows of one seat's holder.
@@ -37,24 +36,20 @@ type SeatReport struct {
 
 // Report is a voter's view, for operators.
 type Report struct {
-	State        State
-	Membership   verify.Membership
-	Seat         int              // -1 if it holds none
-	Leader       int              // or NoLeader
-	Key          verify.PublicKey // zero until the mark names it, since a swap may ask for it
-	Admitted     bool             // its lane is in the term
-	Term         verify.Term
-	Certified    verify.Tail
-	Veto         verify.Tail   // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
-	ForgotResume bool          // as in rollback.Guard
-	Quiet        time.Duration // since the last certificate
-	Latency      time.Duration // from batch to certificate, smoothed
-	CutEvery     time.Duration // under load
-	Delay        time.Duration // by which its host holds it up
-	Falters      bool          // see [policy.Steadiness]
-	IDs          int
-	Clock        ClockReport
-	Seats        [seats]SeatReport
+	State      State
+	Membership verify.Membership
+	Seat       int              // -1 if it holds none
+	Leader     int              // or NoLeader
+	Key        verify.PublicKey // zero until the mark names it, since a swap may ask for it
+	Admitted   bool             // its lane is in the term
+	Term       verify.Term
+	Certified  verify.Tail
+	Veto       verify.Tail   // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
+	Quiet      time.Duration // since the last certificate
+	Latency    time.Duration // from batch to certificate, smoothed
+	IDs        int
+	Clock      ClockReport
+	Seats      [seats]SeatReport
 	Counts
 }
 
@@ -74,16 +69,12 @@ func (c *Core) Report() Report {
 	r := Report{
 		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Admitted: c.admitted(), Term: c.term.number,
 		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
-		Clock: c.clockReport(), CutEvery: c.paced().Cut,
-	}
-	if c.seated() {
-		r.Delay, r.Falters = c.delayOf(c.me), c.pauses.own.Falters(c.now.Mono)
+		Clock: c.clockReport(),
 	}
 	if c.journal.started() {
 		r.Key = c.key
 	}
 	if c.voting() && c.guard.HasNotary() {
-		r.ForgotResume = c.guard.ForgotResume()
 		if veto := c.guard.Veto(); veto != nil {
 			r.Veto = veto.Tail
 		}

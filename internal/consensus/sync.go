@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"tally/internal/consensus/rollback"
-	"tally/internal/notary"
 )
 
 // A write is durable once the disk has synced it and the notary, if there is one, has recorded it (R9, R16).
-// The disk starts its next sync while the notary works, and the notary is asked for each as soon as it has finished.
+// The disk starts its next sync while the notary works, and the notary is always asked for the newest finished one.
 
 // syncPoint is one sync on that way. The zero syncPoint is none.
 type syncPoint struct {
@@ -49,26 +48,19 @@ func (c *Core) Synced(now Clock) {
 }
 
 func (c *Core) requestNotary() {
-	if j := &c.journal; len(j.asked) < notary.MaxCalls && j.unasked.stamp != 0 && c.needsNotary() {
-		j.asked, j.unasked, c.out.Notarise = append(j.asked, j.unasked), syncPoint{}, new(c.guard.Ask())
+	if j := &c.journal; j.asked.stamp == 0 && j.unasked.stamp != 0 {
+		j.asked, j.unasked, c.out.Notarise = j.unasked, syncPoint{}, new(c.guard.Ask())
 	}
 }
 
-// needsNotary is false while a candidate only copies the log. Nothing rests on those syncs,
-// and its calls would delay the votes of the seat's holder, which may have the same notary.
-func (c *Core) needsNotary() bool {
-	j := &c.journal
-	return c.used[c.cfg.Identity] || !j.started() || j.fenced() || len(j.held) > 0
-}
-
-// Notarised says that the notary has answered the oldest open Notarise, or a later one, with notary.Recorded. After any other verdict on the newest
+// Notarised says that the notary has answered the last Output's Notarise with notary.Recorded. After any other verdict
 // the caller must drop this core, and start another. After notary.Stale it must first record a loss of data.
 func (c *Core) Notarised(now Clock) {
 	c.tick(now)
 	j := &c.journal
-	assert(len(j.asked) > 0, "R16: a notary's answer is reported once, after it was asked for")
-	point := j.asked[0]
-	j.asked = slices.Delete(j.asked, 0, 1)
+	assert(j.asked.stamp > j.durable, "R16: a notary's answer is reported once, after it was asked for")
+	point := j.asked
+	j.asked = syncPoint{}
 	c.becomeDurable(point)
 }
 
@@ -77,7 +69,6 @@ func (c *Core) becomeDurable(point syncPoint) {
 	c.guard.Durable(point.mark)
 	j.syncs++
 	j.durable, j.syncTime = point.stamp, c.since(point.askedAt) // not smoothed, or disks that slow down together would each blame another
-	j.strain.Note(c.cfg.Timing, j.syncTime)
 	n := 0
 	for ; !j.fenced() && n < len(j.held) && j.held[n].record <= j.durable; n++ {
 		c.send(j.held[n].Peer, j.held[n].Message)
@@ -111,10 +102,10 @@ func (c *Core) sendEarly(to string, m Message) {
 func (c *Core) syncTime() time.Duration {
 	j := &c.journal
 	longest := j.syncTime
-	if len(j.asked) > 0 {
-		longest = max(longest, c.since(j.asked[0].askedAt))
-	} else if j.syncing.stamp != 0 {
-		longest = max(longest, c.since(j.syncing.askedAt))
+	for _, point := range [...]*syncPoint{&j.asked, &j.syncing} {
+		if point.stamp != 0 {
+			longest = max(longest, c.since(point.askedAt))
+		}
 	}
 	return longest
 }

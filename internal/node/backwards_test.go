@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"tally/internal/net/pki"
-	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
 func TestAnOlderCAFileLetsNobodyBackInEvenAfterARestart(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, ThirdRules: true}) // Under later rules a voter logs what its file revokes.
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
 	a, alice := c.Voters[0], t.TempDir()
 	testkit.Must(t, os.CopyFS(alice, os.DirFS(c.UserDir("alice"))))
 	older, err := os.ReadFile(filepath.Join(alice, pki.CAFile))

@@ -24,7 +24,5 @@ func (n *node) newEnrolment() *enrolment.Service {
 	if n.voter != nil {
 		config.Amend, config.Hear = n.voter.Amend, n.hearStranger
 	}
-	service := enrolment.New(config)
-	n.api.Standing = service.Standing
-	return service
+	return enrolment.New(config)
 }

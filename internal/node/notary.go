@@ -105,20 +105,17 @@ func (n *node) notaryRoutes(server *remote.Server) http.Handler {
 			mendText(s.ProtoReflect())
 			return s
 		},
-		Probes: admin.Probes{
-			NotReady: func() string { return "" },
-			Stuck: func() string {
-				if busy := server.Registry.Status().Busy; busy > stuckAfter {
-					return fmt.Sprintf("a sync of the disk takes %v", busy.Round(time.Second))
-				}
-				return ""
-			},
+		NotReady: func() string { return "" },
+		Stuck: func() string {
+			if busy := server.Registry.Status().Busy; busy > stuckAfter {
+				return fmt.Sprintf("a sync of the disk takes %v", busy.Round(time.Second))
+			}
+			return ""
 		},
 		Witness: func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, "this node is a notary, and holds no log")
 		},
 	}
-	n.probes.Store(&operations.Probes)
 	limits := gate.New(n.budget, true) // The voter's calls must not wait behind other callers'.
 	n.transport.SetBrake(limits)
 	mux, rpc := http.NewServeMux(), connect.NewServer(limits.Intercept)

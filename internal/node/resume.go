@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	"tally/internal/node/witness"
 	"tally/internal/storage/mark"
 	"tally/verify"
@@ -26,6 +28,23 @@ func (n *node) keepMarks(ctx context.Context) error {
 		marks = append(marks, n.voter.Mark())
 	}
 	return mark.Keep(ctx, n.Logger, marks...)
+}
+
+// checkVolume comes before anything is written to the data folder.
+func (n *node) checkVolume() error {
+	if !n.isVoter() {
+		return nil
+	}
+	return config.CheckVolume(n.Settings)
+}
+
+func (n *node) noteVolume() {
+	if !n.isVoter() {
+		return
+	}
+	if err := mark.NoteVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data); err != nil {
+		n.Logger.Warn("this voter cannot note its volume, so it would take a bare mount point for a wiped disk; start it only once that is mounted", "cause", err)
+	}
 }
 
 // testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
@@ -165,7 +184,7 @@ func (c voterControl) Examine(ctx context.Context, request *tallyv1.ExamineReque
 	}
 	response := &tallyv1.ExamineResponse{
 		Epoch: uint64(e.Epoch), Size: e.Certified.Size, LogTimeMs: e.Certified.Time, Seated: e.Voting,
-		Proven: e.Proven, Lost: e.Lost, Vouched: e.Vouched, Elsewhere: e.Elsewhere, Cause: string(e.Cause), Permit: uint64(e.Permit),
+		Proven: e.Proven, Lost: e.Lost, Elsewhere: e.Elsewhere, Cause: string(e.Cause), Permit: uint64(e.Permit),
 	}
 	if e.Key != (verify.PublicKey{}) {
 		response.Key = e.Key[:]
@@ -187,7 +206,6 @@ func (c voterControl) Resume(ctx context.Context, request *tallyv1.ResumeRequest
 	for i, key := range request.GetKeys() {
 		copy(permit.Keys[i][:], key)
 	}
-	copy(permit.Vouched[:], request.GetVouched())
 	err := c.voter.Resume(permit)
 	if err == nil {
 		c.Logger.Warn("took an operator's word that two of the voters' disks are current", "by", pki.IdentityFrom(ctx).Name, "epoch", permit.Epoch, "permit", permit.ID)

@@ -16,7 +16,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
-	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -164,7 +164,7 @@ func TestAVoterWhoseCertificateExpiredReturnsOnceItIsRenewed(t *testing.T) {
 
 func TestCredentialTroubleRaisesAlarms(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, ThirdRules: true}) // Under later rules a voter logs what its file revokes.
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
 	ca := filepath.Join(c.Voters[2].Dir, "ca.pem")
 	stale, _ := os.ReadFile(ca)
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "48h")

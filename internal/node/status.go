@@ -2,14 +2,11 @@ package node
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
 	"tally/internal/notary/appointment"
-	"tally/internal/replica"
-	"tally/internal/stage/stagepb"
 	"tally/internal/storage/mark"
 	"tally/verify"
 )
@@ -37,8 +34,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 	if n.voter != nil {
 		voting := n.voter.Status()
 		s.Voter = voterStatus(voting, n.voter.Links(), n.store.Whole())
-		s.Voter.Notary, s.Voter.Recent = n.notary.status(voting), n.recentLatency()
-		stagepb.Write(s.GetVoter(), n.stages.Read())
+		s.Voter.CommitLatency, s.Voter.Notary = n.timed.histogram(), n.notary.status(voting)
 	}
 	mendText(s.ProtoReflect())
 	return s
@@ -46,7 +42,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 
 // processStatus is the part that a notary has too.
 func (n *node) processStatus() *tallyv1.NodeStatus {
-	s := &tallyv1.NodeStatus{Name: n.name, Address: n.Settings.Address, Version: version.String(), StartedMs: n.started.UnixMilli(), ClockMs: n.Clock().UnixMilli()}
+	s := &tallyv1.NodeStatus{Name: n.name, Address: n.Settings.Address, Version: version.String(), StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli()}
 	n.addEdgeStatus(s)
 	for _, alarm := range n.alarms.List() {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
@@ -57,22 +53,12 @@ func (n *node) processStatus() *tallyv1.NodeStatus {
 // notReady says why the node should get no traffic. A learner that is merely behind stays ready: its
 // answers state their verified index, and taking every learner out when the voters stop would help nobody.
 func (n *node) notReady() string {
-	if n.stopping.Load() {
-		return "it is stopping"
-	}
 	reason := ""
 	if n.voter != nil {
 		reason = waitingFor(n.voter.Status(), n.store.Whole())
 	}
 	s := n.replica.Status()
 	return cmp.Or(s.Halted, reason, s.NotReady)
-}
-
-func (n *node) stale(ctx context.Context, limit time.Duration) string {
-	if _, err := n.replica.Fresh(ctx, replica.Freshness{MaxStaleness: limit}); err != nil {
-		return err.Error()
-	}
-	return ""
 }
 
 func memberships(history *verify.History) []*tallyv1.Membership {

@@ -49,16 +49,15 @@ func checkCredential(alarms *alarm.Board, name string, status pki.Status, now ti
 			alarms.Clear(code)
 		}
 	}
-	byClock := ", and by this host's clock it is " + now.UTC().Format(time.DateOnly)
-	remedy := "Check this host's clock. If that is right, copy a valid credential.pem and the current ca.pem to this node. It needs no restart."
+	remedy := "Copy a valid credential.pem and the current ca.pem to this node. It needs no restart."
 	if errors.Is(status.Problem, pki.ErrRevoked) {
 		remedy = "Switch this node off. To bring it back, delete its credential.pem, and then invite it and join again, or issue it a new one."
 	}
 	set("credential_unusable", status.Problem != nil, fmt.Sprint(status.Problem), remedy)
 	set("certificate_expiring", status.Expires.Sub(now) < certificateWarning,
-		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339)+byClock,
+		"this node's TLS certificate is valid until "+status.Expires.UTC().Format(time.RFC3339),
 		"Run tally credentials renew "+name+", and copy credential.pem to this node. It needs no restart. If it has enrolled, its log says why it does not renew.")
 	set("ca_expiring", status.CAExpires.Sub(now) < caWarning,
-		"the CA is valid until "+status.CAExpires.UTC().Format(time.RFC3339)+byClock,
+		"the CA is valid until "+status.CAExpires.UTC().Format(time.RFC3339),
 		`Follow "Rotate the CA" in docs/runbooks.md.`)
 }

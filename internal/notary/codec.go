@@ -11,7 +11,6 @@ func (r Request) Append(dst []byte) []byte {
 	w.Raw(r.Cluster[:])
 	r.Binding.Put(&w)
 	r.To.Put(&w)
-	w.U64(uint64(r.Resumed))
 	w.U32(uint32(len(r.From)))
 	for _, d := range r.From {
 		d.Put(&w)
@@ -25,7 +24,7 @@ func ParseRequest(raw []byte) (request Request, _ error) {
 	r := wire.NewReader(raw)
 	r.Version("a request to a notary", version)
 	r.Fill(request.Cluster[:])
-	request.Binding, request.To, request.Resumed = ReadBinding(r), ReadDigest(r), Resumed(r.U64())
+	request.Binding, request.To = ReadBinding(r), ReadDigest(r)
 	for range r.Count(digestSize) {
 		request.From = append(request.From, ReadDigest(r))
 	}
@@ -40,7 +39,6 @@ func (a Answer) Append(dst []byte) []byte {
 	w := wire.Writer(append(dst, version, byte(a.Verdict)))
 	w.Raw(a.Notary[:])
 	w.U64(a.Syncs)
-	w.U64(uint64(a.Resumed))
 	return w
 }
 
@@ -50,7 +48,7 @@ func ParseAnswer(raw []byte) (a Answer, _ error) {
 	r.Version("a notary's answer", version)
 	a.Verdict = Verdict(r.U8())
 	r.Fill(a.Notary[:])
-	a.Syncs, a.Resumed = r.U64(), Resumed(r.U64())
+	a.Syncs = r.U64()
 	if a.Verdict < Recorded || a.Verdict > Unknown || a.Notary == (ID{}) {
 		r.Fail("a notary's answer has no known verdict, or names no notary")
 	}

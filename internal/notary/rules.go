@@ -25,7 +25,7 @@ import (
 // ID names one life of a notary's memory. It is random, and is made together with the empty store.
 type ID [16]byte
 
-// RecordID is chosen by whoever opens the record.
+// RecordID is random, and is chosen by whoever opens the record.
 type RecordID [16]byte
 
 // Binding names one record of one notary. The zero Binding is that of a key with no notary.
@@ -47,14 +47,7 @@ type Record struct {
 	Cluster verify.ClusterID
 	Voter   string // its transport identity
 	Digest  Digest
-	Resumed Resumed
 }
-
-// Resumed is the epoch after the last in which a voter took an operator's permit that its peers' notaries may never hear of, or 0.
-type Resumed verify.Epoch
-
-// Covers reports whether the log may have gone on from an epoch behind those notaries' backs.
-func (r Resumed) Covers(epoch verify.Epoch) bool { return epoch < verify.Epoch(r) }
 
 // First returns the record that allows one first start, for a voter whose key the genesis lists.
 // Only whoever has just made that key may store it, once, and bind the key to it.
@@ -65,8 +58,7 @@ func First(id RecordID, cluster verify.ClusterID, voter string) Record {
 // Bounds on a notary's memory.
 const (
 	MaxRecords = 4096 // one is added only when a voter has lost data
-	MaxCalls   = 8    // that a voter has under way
-	MaxFrom    = MaxCalls + 2
+	MaxFrom    = 3
 )
 
 // Request asks to move a record to To, from any digest in From. With no notary in its Binding, it asks to open the record.
@@ -76,32 +68,17 @@ type Request struct {
 	Binding Binding
 	From    []Digest // at most MaxFrom, each of a journal that To's contains
 	To      Digest
-	Resumed Resumed
 }
 
 // Opens reports whether the request asks for a new record.
 func (r Request) Opens() bool { return r.Binding.Notary == ID{} }
-
-// Equal reports whether two requests are the same.
-func (r Request) Equal(other Request) bool {
-	return r.To == other.To && r.Resumed == other.Resumed && r.sameRecord(other) && slices.Equal(r.From, other.From)
-}
-
-// Covers reports whether the answer to r does for an earlier request too, which then need not be decided.
-func (r Request) Covers(earlier Request) bool {
-	return r.sameRecord(earlier) && r.Resumed >= earlier.Resumed && slices.Contains(r.From, earlier.To)
-}
-
-func (r Request) sameRecord(other Request) bool {
-	return r.Cluster == other.Cluster && r.Binding == other.Binding
-}
 
 // Verdict is what a notary finds.
 type Verdict uint8
 
 // The verdicts.
 const (
-	// Recorded: the record is open and unused, or durably holds To.
+	// Recorded: the record is open, or durably holds To.
 	Recorded Verdict = 1 + iota
 	// Stale: the record holds a write that the voter lacks. The voter has lost data.
 	Stale
@@ -113,8 +90,7 @@ const (
 type Answer struct {
 	Verdict Verdict
 	Notary  ID
-	Syncs   uint64  // of the record, for messages
-	Resumed Resumed // the highest in all the voter's records of the cluster
+	Syncs   uint64 // of the record, for messages
 }
 
 // Errors of Decide. A voter takes them as it takes silence.
@@ -133,39 +109,28 @@ type State struct {
 // is not nil, the caller must make it durable and put it in Records before it answers, or decides for that record again.
 func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ error) {
 	held, known := s.Records[r.Binding.Record]
-	answer := func(v Verdict) Answer { return Answer{v, s.ID, held.Digest.Syncs, s.resumed(r.Cluster, voter)} }
+	answer := func(v Verdict) Answer { return Answer{v, s.ID, held.Digest.Syncs} }
 	switch {
 	case known && held.Voter != voter:
 		return Answer{}, nil, ErrNotYours
-	case r.Opens() && held.Digest != Digest{}:
-		return answer(Stale), nil, nil
 	case r.Opens() && known:
 		return answer(Recorded), nil, nil
 	case r.Opens() && len(s.Records) >= MaxRecords:
 		return Answer{}, nil, ErrFull
 	case r.Opens():
-		return answer(Recorded), &Record{ID: r.Binding.Record, Cluster: r.Cluster, Voter: voter, Resumed: r.Resumed}, nil
+		return answer(Recorded), &Record{ID: r.Binding.Record, Cluster: r.Cluster, Voter: voter}, nil
 	case r.Binding.Notary != s.ID || !known || held.Cluster != r.Cluster:
 		return answer(Unknown), nil, nil
 	case held.Digest == r.To:
 		return answer(Recorded), nil, nil
 	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
-		held.Digest, held.Resumed = r.To, max(held.Resumed, r.Resumed)
+		held.Digest = r.To
 		return answer(Recorded), &held, nil
 	case held.Digest.Syncs < r.oldest():
 		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.
 		return answer(Unknown), nil, nil
 	}
 	return answer(Stale), nil, nil
-}
-
-func (s State) resumed(cluster verify.ClusterID, voter string) (highest Resumed) {
-	for _, r := range s.Records {
-		if r.Resumed > highest && r.Cluster == cluster && r.Voter == voter {
-			highest = r.Resumed
-		}
-	}
-	return highest
 }
 
 func (r Request) oldest() uint64 {
@@ -176,12 +141,9 @@ func (r Request) oldest() uint64 {
 	return oldest
 }
 
-// Caller is a voter's way to its notary. Every vote waits for a call, so calls overlap, on a connection that stays open.
-// Each request covers those before it, and one that it has overtaken is refused. So only a refusal of the newest means anything.
+// Caller is a voter's way to its notary.
 type Caller interface {
-	// Send waits for nothing, and may drop the request.
-	Send(Request)
-	// Await makes one attempt to get the next answer, with its request, and returns by the time that ctx ends.
-	// If none is owed, it first sends the newest request. The voter repeats it after any error, which it shows in an alarm.
-	Await(ctx context.Context, newest Request) (Request, Answer, error)
+	// Call makes one attempt, and returns by the time that ctx ends. The voter makes one call at a time, and repeats
+	// it after any error, which it shows in an alarm. Every vote waits for a call, so keep the connection open.
+	Call(ctx context.Context, r Request) (Answer, error)
 }

@@ -14,8 +14,8 @@ func digest(syncs uint64, content byte) Digest { return Digest{syncs, verify.Has
 func TestDecide(t *testing.T) {
 	t.Parallel()
 	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
-	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), 3}}}
-	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to, 4} }
+	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5)}}}
+	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to} }
 	for name, c := range map[string]struct {
 		request Request
 		want    Verdict
@@ -33,18 +33,15 @@ func TestDecide(t *testing.T) {
 		"a notary that went back":   {ask(own, digest(7, 7), digest(6, 6)), Unknown, false},
 		"another notary":            {ask(Binding{ID{9}, own.Record}, digest(6, 6), digest(5, 5)), Unknown, false},
 		"a record that it lacks":    {ask(Binding{own.Notary, RecordID{9}}, Digest{}), Unknown, false},
-		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), 0}, Unknown, false},
+		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6)}, Unknown, false},
 		"a new record":              {ask(Binding{Record: RecordID{9}}, Digest{}), Recorded, true},
-		"opening one that is used":  {ask(Binding{Record: own.Record}, Digest{}), Stale, false},
+		"opening it again":          {ask(Binding{Record: own.Record}, Digest{}), Recorded, false},
 	} {
 		answer, changed, err := state.Decide("a", c.request)
 		if err != nil || answer.Verdict != c.want || answer.Notary != state.ID || (changed != nil) != c.changes {
 			t.Errorf("%s: %+v, %+v, %v", name, answer, changed, err)
 		}
-		if own := c.request.Cluster == cluster; answer.Resumed.Covers(2) != own || answer.Resumed.Covers(3) {
-			t.Errorf("%s: it tells of resumes before epoch %d", name, answer.Resumed)
-		}
-		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, 4}) {
+		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To}) {
 			t.Errorf("%s: it would keep %+v", name, changed)
 		}
 	}
@@ -61,7 +58,7 @@ func TestDecide(t *testing.T) {
 
 func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 	t.Parallel()
-	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), 10}, Answer{Stale, ID{2}, 7, 8}
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9)}, Answer{Stale, ID{2}, 7}
 	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
 		t.Errorf("%+v, %v", got, err)
 	}
@@ -73,7 +70,7 @@ func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(Request{From: make([]Digest, MaxFrom)}.Append(nil))
 	f.Add(Request{From: make([]Digest, MaxFrom+1)}.Append(nil))
-	f.Add(Answer{Recorded, ID{1}, 2, 3}.Append(nil))
+	f.Add(Answer{Recorded, ID{1}, 2}.Append(nil))
 	f.Add(Answer{}.Append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if r, err := ParseRequest(raw); err == nil && (len(r.From) > MaxFrom || !bytes.Equal(r.Append(nil), raw)) {

@@ -26,6 +26,8 @@ const alarmIDsMissing = "ids_missing"
 // archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
 const archiveAfter = 2 * time.Second
 
+var errListed = errors.New("all ids before the index are listed")
+
 // RecentIDs implements snapshot.Source.
 func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error) {
 	r, view := s.r, s.r.View()
@@ -33,10 +35,17 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 	if !r.cfg.Voter || r.store.LacksIDs() || view.Certificate.Size < before {
 		return 0, unfit
 	}
-	err = r.store.IDsUpTo(before, view.Certificate.Forgotten, func(k store.Known) error {
-		each(k)
+	err = r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
+		if k.Index < before {
+			each(k)
+		} else if k.Index >= r.store.First() { // From there on they come in the log's order, and reading them would send nothing.
+			return errListed
+		}
 		return nil
 	})
+	if errors.Is(err, errListed) {
+		err = nil
+	}
 	// Since the view was taken, retention may have dropped more ids, or a snapshot all of them.
 	if r.store.LacksIDs() {
 		return 0, unfit
@@ -111,11 +120,6 @@ func (r *Replica) fetchIDsFromSeats(ctx context.Context) error {
 }
 
 func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
-	spool, err := r.store.Scratch()
-	if err != nil {
-		return err
-	}
-	defer spool.Close()
 	conn, err := r.dialSeat(ctx, address)
 	if err != nil {
 		return err
@@ -124,7 +128,7 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	before, jumps := r.store.First(), r.snapshots.jumps
 	loan := &idLoan{Conn: conn, done: r.snapshots.loansFrom, furthest: &r.snapshots.borrowed}
 	r.snapshots.fetching.Unlock()
-	window, err := snapshot.FetchIDs(ctx, loan, before, spool)
+	window, err := snapshot.FetchIDs(ctx, loan, before)
 	if err != nil {
 		return err
 	}

@@ -261,7 +261,7 @@ func TestALenderReadsNoIDsAfterTheSnapshot(t *testing.T) {
 	gate.Lock()
 	defer gate.Unlock()
 	conn := logtest.Must(w.dial(t.Context(), lender.address()))
-	window, got := logtest.Must(snapshot.FetchIDs(t.Context(), conn, before, logtest.Must(disk.Create(disk.NewMem(), "/spool")))), 0
+	window, got := logtest.Must(snapshot.FetchIDs(t.Context(), conn, before)), 0
 	if err := window.Drain(func(ids []store.Known) error { got += len(ids); return nil }); err != nil || got != before {
 		t.Fatalf("%d ids: %v", got, err)
 	}

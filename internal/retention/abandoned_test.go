@@ -47,38 +47,3 @@ func TestAnAbandonedPackCostsNoLastCopy(t *testing.T) {
 		})
 	}
 }
-
-// With two heads in a row lost, nothing at that place contradicts a learner that has never heard of the successor.
-func TestAnAbandonedPackReplacesNothingAndIsNeverServed(t *testing.T) {
-	t.Parallel()
-	h, abandoned := forgetfulHistory(100), forgetfulHistory(100, 20)
-	synctest.Test(t, func(t *testing.T) {
-		objects, holder := h.archived(t)
-		objects.lose(t, "*04096.head", "*08192.head")
-		before := map[string]string{}
-		for _, name := range objects.objects("packs/*/*") {
-			before[name] = string(logtest.Must(os.ReadFile(name)))
-		}
-		_, stray := abandoned.archived(t)
-		stray.UseArchive(Use{Archive: h.retaining(disk.NewMem(), objects).Archive, Stateless: true})
-		testkit.Must(t, retainAWhile(stray))
-		if len(objects.objects("packs/*/*04096.head")) == 0 {
-			t.Fatal("the learner has written no head")
-		}
-		for name, was := range before {
-			if string(logtest.Must(os.ReadFile(name))) != was {
-				t.Errorf("%s was replaced", name)
-			}
-		}
-		if records, err := holder.options.Archive.Records(t.Context(), h.anchor(5*pack), 2*pack-1, 1); err == nil && records[0].Entry.Leaf() != h.Entries[2*pack-1].Leaf() {
-			t.Error("the abandoned entry was served")
-		}
-		if verdict, _ := ask(t, holder, 4*pack, false); verdict != Keep {
-			t.Errorf("the verdict on the true copy is %d", verdict)
-		}
-		objects.lose(t, "*04096.head") // As the alarm says.
-		ask(t, holder, 4*pack, false)
-		testkit.Must(t, retainAWhile(holder))
-		wantVerdict(t, holder, 4*pack, Delete, "")
-	})
-}

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -15,10 +14,6 @@ const (
 	// A server bills for each request, so the checks of an archive that does not grow slow down, to these limits.
 	longestIdlePause = 5 * time.Minute
 	longestRound     = 8 * time.Hour
-	// It bills for bytes too, and a full group's listing has 3 MB. So idle checks take idleRate bytes a second,
-	// and read whole heads only every idleHeadPause. For three voters that is 0.4 GB a day, however large the archive.
-	idleRate      = 1200
-	idleHeadPause = time.Hour
 	// longestHelpPause is that of a learner which looks for what the voters miss. There may be hundreds.
 	longestHelpPause = 10 * time.Minute
 )
@@ -49,25 +44,13 @@ func (k *Keeper) checkPause(use Use) time.Duration {
 	case now.doubted || now.failing: // Every node waits for the voters to find that mended.
 		return checkInterval
 	}
-	var paid time.Duration
-	if k.idles() {
-		paid = time.Duration(k.round.lastBytes) * time.Second / idleRate
-	}
-	return max(checkInterval, paid, min(quiet/30, longestIdlePause, longestRound/time.Duration(now.archived/archive.GroupSize+1)))
-}
-
-// idles reports a server's archive that is sound, and has not grown since the check before.
-func (k *Keeper) idles() bool {
-	return k.current.Billed() && k.news.keeps && !k.news.doubted && !k.news.failing && !k.checkedAt.Before(k.newsAt)
+	return max(checkInterval, min(quiet/30, longestIdlePause, longestRound/time.Duration(now.archived/archive.GroupSize+1)))
 }
 
 // round counts the checks in a row that have missed nothing.
 type round struct {
 	checks                  uint64
 	began, wholeAt, foundAt time.Time
-
-	lastBytes int64     // of the last check's listings
-	headsAt   time.Time // when one last read whole heads
 }
 
 // count notes a check that began at a time, of an archive with some size.
@@ -92,11 +75,6 @@ func (k *Keeper) checkInTurn() error {
 	if k.checkedAt.IsZero() {
 		k.nextCheck = rand.Uint64N(size) //nolint:gosec // Nodes that often restart should still reach every group.
 	}
-	look, listed := k.current.Skim, k.current.ListedBytes()
-	if !k.idles() || time.Since(k.round.headsAt) >= idleHeadPause {
-		look, k.round.headsAt = k.current.Check, time.Now()
-	}
-	defer func() { k.round.lastBytes = k.current.ListedBytes() - listed }()
 	k.checkedAt = time.Now()
 	newest := size - archive.PackSize
 	k.nextCheck += archive.GroupSize
@@ -106,9 +84,9 @@ func (k *Keeper) checkInTurn() error {
 	if k.vanished != nil {
 		k.nextCheck = k.vanished.First
 	}
-	err := k.check(k.nextCheck, look)
+	err := k.check(k.nextCheck)
 	if err == nil && newest/archive.GroupSize != k.nextCheck/archive.GroupSize {
-		err = k.check(newest, look)
+		err = k.check(newest)
 	}
 	if err == nil {
 		err = k.noteGaps()
@@ -120,10 +98,10 @@ func (k *Keeper) checkInTurn() error {
 }
 
 // check checks the group of an index, with what this node has saved again of its gaps.
-func (k *Keeper) check(index uint64, look func(ctx context.Context, index, size uint64) error) error {
+func (k *Keeper) check(index uint64) error {
 	defer k.await()()
 	k.noteRegained(k.current, index-index%archive.GroupSize, k.archivedSize())
-	err := look(k.ctx, index, k.archivedSize())
+	err := k.current.Check(k.ctx, index, k.archivedSize())
 	if err == nil {
 		err = k.checkOwnPart(k.gaps, index, k.archived.Load(), k.current.CheckListed)
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 
-	"tally/internal/references"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -34,8 +33,6 @@ type Holder struct {
 	Archive *archive.Archive
 	// NoArchive says why Archive is nil, if one is known.
 	NoArchive error
-	// Runs gives the runs of old references in a running voter's ledger, if it has any. It fails while the voter has no state.
-	Runs func() (*references.Catalog, error)
 
 	spoilt func(first uint64) // on a running node, hears of each pack that the archive does not give
 }
@@ -43,7 +40,7 @@ type Holder struct {
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{Log: k.log, Thin: k.options.Thin, Archive: use.Archive, NoArchive: use.unopened, spoilt: k.noteSpoilt}
+	return Holder{k.log, k.options.Thin, use.Archive, use.unopened, k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.

@@ -3,14 +3,12 @@ package retention
 import (
 	"context"
 	"os"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 )
 
 // metered counts the requests that an archive is sent, and can refuse its listings.
@@ -112,52 +110,4 @@ func TestAnIdleArchiveIsCheckedLessOftenAndALossStillShows(t *testing.T) {
 			t.Error("the loss raises no alarm")
 		}
 	})
-}
-
-// billing is a server that counts the bytes which it sends. Its folder of packs may seem to hold a whole group's objects.
-type billing struct {
-	*flaky
-	further int
-	bytes   atomic.Int64
-}
-
-func (*billing) Remote() bool { return true }
-
-func (b *billing) List(ctx context.Context, dir string) ([]string, error) {
-	names, err := b.flaky.List(ctx, dir)
-	if strings.Contains(dir, "packs/") {
-		names = append(names, slices.Repeat([]string{"other"}, b.further)...)
-	}
-	b.bytes.Add(int64(500 + 400*len(names)))
-	return names, err
-}
-
-func (b *billing) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	data, err := b.flaky.Get(ctx, name, offset, length)
-	b.bytes.Add(int64(500 + len(data)))
-	return data, err
-}
-
-func TestThreeIdleVotersDownloadUnderHalfAGigabyteADay(t *testing.T) {
-	t.Parallel()
-	h := forgetfulHistory(100)
-	for further, span := range map[int]time.Duration{0: time.Minute, 200: time.Hour, 8192: 4 * time.Hour} {
-		synctest.Test(t, func(t *testing.T) {
-			objects := &billing{flaky: newBucket(t), further: further}
-			s := h.keeping(t, "a", objects)
-			s.SetFloor(s.Size())
-			testkit.Must(t, retainAll(s))
-			s.Start()
-			time.Sleep(4 * checkInterval)
-			before := objects.bytes.Load()
-			time.Sleep(span)
-			if daily := 3 * (objects.bytes.Load() - before) * int64(24*time.Hour/span); daily > 5e8 {
-				t.Errorf("with %d further objects, they download %d bytes a day", further, daily)
-			}
-			objects.lose(t, "*04096.*")
-			if time.Sleep(min(span, time.Hour)); !hasAlarm(s.options, alarmArchiveIncomplete) {
-				t.Errorf("with %d further objects, a loss raises no alarm", further)
-			}
-		})
-	}
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -54,43 +56,78 @@ func BindFirstKey(fsys disk.FS, dataDir string, binding notary.Binding) error {
 // errStale ends a session whose notary has recorded a write that it lacks.
 var errStale = errors.New("this voter's notary has recorded votes that it lacks")
 
-// askNotary is rollback.AskNotary for this disk. The verdict is 0 if the voter has no notary.
+// askNotary is a start's first call. It returns what the notary says of the record of the disk's newest key, and 0 if the voter has no notary.
 func (s *session) askNotary(ctx context.Context, last rollback.Stamp) (rollback.Notarised, notary.Verdict, error) {
 	v := s.voter
-	if v.keys.newestBinding() == (notary.Binding{}) {
-		if !v.notary.appointed() && !v.logListsNotary() {
-			return rollback.Notarised{}, 0, nil
+	binding := v.keys.newestBinding()
+	if binding == (notary.Binding{}) {
+		if v.notary.appointed() || v.logListsNotary() {
+			return rollback.Notarised{}, notary.Unknown, nil
 		}
-	} else if err := s.sync(ctx); err != nil { // The last process may have died before its last sync, and the notary must never be ahead of the disk.
+		return rollback.Notarised{}, 0, nil
+	}
+	// The last process may have died before its last sync, and the notary must never be ahead of the disk.
+	if err := s.sync(ctx); err != nil {
 		return rollback.Notarised{}, 0, err
 	}
-	return v.askNotary(ctx, last)
-}
-
-func (v *Voter) askNotary(ctx context.Context, last rollback.Stamp) (rollback.Notarised, notary.Verdict, error) {
-	return rollback.AskNotary(func(request notary.Request) (notary.Answer, error) {
-		answer, err := v.notary.call(ctx, request)
-		if err == nil && answer.Verdict == notary.Stale {
-			v.cfg.Logger.Error("this voter's notary has recorded votes that its data folder lacks, so it has lost data", "folder", v.cfg.Dir, "syncs", request.To.Syncs, "recorded", answer.Syncs)
-		}
-		return answer, err
-	}, v.cluster(), v.keys.newestBinding(), last, v.nextRecord)
-}
-
-// nextRecord is random, but for a disk's first record in a successor, which is named after its key in the genesis.
-// Every copy of that disk then asks for the same, so a successor starts once. The key stays unbound, so it still takes a roll call.
-func (v *Voter) nextRecord() (id notary.RecordID) {
-	genesis, keys := v.cfg.Replica.Trust().History().Genesis(), v.keys.public()
-	if genesis.Base != nil && len(keys) > 0 && rollback.Lists(genesis.Membership, keys[0]) && v.keys.newestBinding() == (notary.Binding{}) {
-		return notary.RecordID(keys[0][:])
+	request := rollback.StartRequest(v.cluster(), binding, last)
+	answer, err := v.notary.call(ctx, request)
+	if err == nil && answer.Verdict == notary.Stale {
+		v.cfg.Logger.Error("this voter's notary has recorded votes that its data folder lacks, so it has lost data", "folder", v.cfg.Dir, "syncs", request.To.Syncs, "recorded", answer.Syncs)
 	}
-	_, _ = rand.Read(id[:]) // It never fails.
-	return id
+	return rollback.Notarised{Binding: binding, Digest: request.To}, answer.Verdict, err
 }
 
 // logListsNotary reports that this voter has had a notary, which a wiped or restored disk may not know. It then needs one.
 func (v *Voter) logListsNotary() bool {
 	return len(v.cfg.Replica.Facts().Get(verify.FactNotary, v.identity).Value) > 0
+}
+
+// openRecord gets a record for a key that is about to be made.
+func (v *Voter) openRecord(ctx context.Context) (binding notary.Binding, _ error) {
+	_, _ = rand.Read(binding.Record[:]) // It never fails.
+	answer, err := v.notary.call(ctx, notary.Request{Cluster: v.cluster(), Binding: binding})
+	binding.Notary = answer.Notary
+	return binding, err
+}
+
+// keepNotarising has the notary record each finished sync. The store's own note of that sync overlaps the call, and the next sync overlaps both.
+func (s *session) keepNotarising(ctx context.Context) error {
+	if !s.notarised {
+		return s.awaitFirstNotary(ctx)
+	}
+	for {
+		var request notary.Request
+		select {
+		case <-ctx.Done():
+			return nil
+		case request = <-s.calls:
+		}
+		var answer notary.Answer
+		var callErr error
+		answered := make(chan struct{})
+		calling, cancel := context.WithCancel(ctx)
+		go func() {
+			defer close(answered)
+			answer, callErr = s.voter.notary.call(calling, request)
+		}()
+		err := s.voter.whileFull(ctx, func() error { return s.store.NoteSynced(store.Position(s.synced.Load())) })
+		if err != nil {
+			cancel()
+		}
+		<-answered
+		cancel()
+		switch {
+		case answer.Verdict == notary.Stale:
+			s.reverted.Store(true)
+			return errStale
+		case err != nil || callErr != nil:
+			return cmp.Or(err, callErr)
+		case answer.Verdict == notary.Unknown:
+			return fmt.Errorf("%w: %s", ErrReload, rollback.CauseNewNotary)
+		}
+		s.step(s.core.Notarised)
+	}
 }
 
 // handOverTime bounds how long a voter that is to take its first notary waits for another to take the lead.

@@ -21,7 +21,7 @@ const (
 
 var errNoNotary = errors.New("this voter's key is bound to a notary, and it has not been told where that is")
 
-// notaryLine is the voter's present way to its notary. It is safe for concurrent use, and one goroutine at a time awaits answers.
+// notaryLine is the voter's present way to its notary. It is safe for concurrent use, and takes one call at a time.
 type notaryLine struct {
 	mu      sync.Mutex
 	caller  notary.Caller
@@ -45,42 +45,24 @@ func (l *notaryLine) appointed() bool {
 	return l.caller != nil
 }
 
-func (l *notaryLine) send(request notary.Request) {
-	l.mu.Lock()
-	caller := l.caller
-	l.mu.Unlock()
-	if caller != nil {
-		caller.Send(request)
-	}
-}
-
-// call returns the answer to one request. It passes over those that an earlier session was owed.
+// call repeats a request until it has an answer, or ctx ends.
 func (l *notaryLine) call(ctx context.Context, request notary.Request) (notary.Answer, error) {
-	for {
-		if answered, answer, err := l.await(ctx, request); err != nil || answered.Equal(request) {
-			return answer, err
-		}
-	}
-}
-
-// await returns the next answer, with its request. It repeats the newest request until there is one, or ctx ends.
-func (l *notaryLine) await(ctx context.Context, newest notary.Request) (notary.Request, notary.Answer, error) {
 	began := time.Now()
 	for {
-		request, answer, err := l.attempt(ctx, newest, began)
+		answer, err := l.attempt(ctx, request, began)
 		if err == nil || !wait.Sleep(ctx, retryEvery) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			if l.since = (time.Time{}); err != nil {
-				return request, notary.Answer{}, ctx.Err()
+				return notary.Answer{}, ctx.Err()
 			}
 			l.latency = time.Since(began)
-			return request, answer, nil
+			return answer, nil
 		}
 	}
 }
 
-func (l *notaryLine) attempt(ctx context.Context, newest notary.Request, began time.Time) (request notary.Request, answer notary.Answer, _ error) {
+func (l *notaryLine) attempt(ctx context.Context, request notary.Request, began time.Time) (answer notary.Answer, _ error) {
 	ctx, hangUp := context.WithTimeout(ctx, attemptTime)
 	defer hangUp()
 	l.mu.Lock()
@@ -89,12 +71,12 @@ func (l *notaryLine) attempt(ctx context.Context, newest notary.Request, began t
 	l.mu.Unlock()
 	err := errNoNotary
 	if caller != nil {
-		request, answer, err = caller.Await(ctx, newest)
+		answer, err = caller.Call(ctx, request)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.err = err
-	return request, answer, err
+	return answer, err
 }
 
 func (l *notaryLine) status() NotaryStatus {

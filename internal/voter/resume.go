@@ -126,11 +126,6 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 		c.action = "The voters and their notaries have gone back together. Put back the current disks, or found a successor cluster with `tally successor`."
 		return c
 	}
-	if mayStartUnattended(r) && r.ForgotResume {
-		c.detail += "; its notary has recorded that an operator already resumed the log from here, so the voters do not go on by themselves"
-		c.action = "The other two voters may be old copies, with notaries that were replaced. Put back the current disks. If you are certain that these are current, run `tally resume --never-restored`."
-		return c
-	}
 	if mayStartUnattended(r) {
 		c.action = "Bring back both other voters and their notaries. The three then go on by themselves."
 		if r.Seats[r.Seat].Vouched {

@@ -41,7 +41,7 @@ func (j Journal) Lost() bool { return consensus.LastStamp(j.records).AfterLoss !
 
 // Finish returns what the records add to the stored log, which trust and order describe.
 func (j Journal) Finish(trust verify.Trust, order []byte) (consensus.Unfinished, error) {
-	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: storedIDs(context.Background(), j.store), Verify: isSigned}, j.records)
+	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: (&session{store: j.store}).storedIDs, Verify: isSigned}, j.records)
 }
 
 const (

@@ -1,6 +1,6 @@
 # dials-5: a voter that borrows a large window of ids needs more memory than the sizing page allowed
 
-Fixed in two steps. The second, in which [a loan waits in a file](../a-larger-id-window.md), ended what is called left below, and its expected failure now passes. The tester's script was not run again.
+Partly fixed: the peak is halved, but is still over what the page allows for the window alone. The tester's script still fails.
 
 - **Found by** a model tester of the core.
 - **How it showed.** With 11 million ids a returning voter peaked at 3.2 GB, where the page gave 1.9. With a full window it was 7.6 GB, against 3. At the default 2.4 million it does not matter.

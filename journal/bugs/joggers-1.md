@@ -5,4 +5,4 @@
 - **Cause.** The fix of [runners-2](runners-2.md) counted every slow read, abandoned or not.
 - **Fix.** That fix is undone, so the code is as it was before.
 - **Test.** `TestNoReaderOfABusyArchiveIsRefusedForTheOthers` in `internal/storage/store`. It fails with that limit put back.
-- **Cost.** runners-2 was open again, until it was fixed by its cause.
+- **Cost.** runners-2 is open again.

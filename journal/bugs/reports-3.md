@@ -6,5 +6,3 @@
 - **Fix.** Each voter holds back a step of its own clock for five minutes, with `clock_stepped`, unless a peer's clock shows the same time (`consensus/clock.go`). Steps back are held too, or entries would be dated early. Clocks that are wrong at a start cannot be told from a long outage; `log_time_ahead` then says so.
 - **Test.** `TestTwoClocksThatLeapDoNotMoveLogTime` and `TestLogTimeInTheFutureRaisesAnAlarmUntilItComes` in `internal/testing/alarms`, and the tests in `consensus/clock_test.go`.
 - **Cost.** A true step of all three clocks takes five minutes to be followed, and new ids may be refused meanwhile. No new message.
-- **A laptop that sleeps** under a virtual machine is such a step, and its first payment failed. Nothing in the guest tells it from a bad time source. Letting any client's id confirm a step lost, since clients often share that source.
-  So only a cluster on loopback addresses does that, where there is one clock anyway and nothing of value (`TestAClusterOnOneHostTakesCommandsAsSoonAsThatWakes`).

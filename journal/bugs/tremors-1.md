@@ -1,13 +1,11 @@
-# tremors-1: on a long path with jitter, rare loss throttled the voters' links
+# tremors-1: on a long path with jitter, rare loss still throttles the voters' links
 
-Fixed, for jitter of up to an eighth of the round trip. Admission was the larger half; this is the links'. It is what was left of [herds-6](herds-6.md), whose fix it does not seem to come from.
+Open: no fix was tried. It is what is left of [herds-6](herds-6.md), whose fix it does not seem to come from.
 
 - **Found by** a model tester of that fix.
 - **How it shows.** At 150 ms each way, with 20 ms of jitter, 0.02% loss and 800 commands/s of 4 KB, three runs of three collapsed. One gave no receipt for 20 s. With no loss, or no jitter, all kept up. b15561ff failed its one run too.
 - **Likely cause.** A trial for jitter ends after 2,000 packets with no loss. On a long path such rare losses still cut a window that regrows by a packet a round trip.
-- **Fix.** While a link has met no limit, it presumes that a wait of under an eighth of the round trip is jitter. The first slowdown that halves the wait ends that. Under 20 ms nothing changes.
-  In the links' simulator, at 6.5 MB/s with 0.02% loss, round trips of 80 to 300 ms and jitter of 5 to 20, p90 was over 2 s on three paths of nine. It is now within the jitter on all.
-- **What lost.** The same allowance, kept for good. Full links of 100 and 300 ms with short queues then dropped up to 0.9% of their packets, against 0.14%, and p90 under a flood rose from about 33 ms to as much as 350.
-- **Test.** The case "0.02% over 300 ms" of `TestLossWithJitterIsNotTakenForCongestion`, which failed on all three seeds.
+- **Why it stays.** It was found too late for a change to the congestion control to be tested on narrow links.
+- **Test.** `TestRareLossWithJitterIsNotTakenForCongestion` in `internal/net/link/engine` is expected to fail. It passes without the loss.
 - **Leads.** On such a path with 1% loss, and on saturated cores, the log has also stood for 17 s while every link was wide open. That was seen three times, and its cause is not known.
   After the fix of [herds-1](herds-1.md), a catch-up on a shared 32 Mbit/s uplink delayed commands by over a second in 5 of 15 tries, against 1 of 15 before. The host was busy, and the last six of each had none.

@@ -53,52 +53,14 @@ func (c Copies) CheckCopy(ctx context.Context, request *tallyv1.CheckCopyRequest
 		q.VotersFrom = request.GetVotersFrom()
 	}
 	answer, err := c().Check(ctx, q)
-	if err != nil {
-		return nil, copyError(err)
+	if errors.Is(err, retention.ErrNoSuchCopy) {
+		return nil, connect.NewError(connect.CodeNotFound, err.Error())
+	} else if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	return &tallyv1.CheckCopyResponse{
 		Verdict: tallyv1.CopyVerdict(answer.Verdict), Next: answer.Next, Done: answer.Done, Why: strings.ToValidUTF8(answer.Why, "?"), GivenUp: answer.GivenUp,
 	}, nil
-}
-
-func copyError(err error) error {
-	if errors.Is(err, retention.ErrNoSuchCopy) {
-		return connect.NewError(connect.CodeNotFound, err.Error())
-	}
-	return connect.NewError(connect.CodeUnavailable, err.Error())
-}
-
-// deleters may delete a copy: a restore, and a release of a stopped node, may have only the node's credential.
-const deleters = pki.Admin | pki.Voter | pki.Learner
-
-// ReadCopy implements the retention service.
-func (c Copies) ReadCopy(ctx context.Context, request *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
-	if err := require(ctx, deleters); err != nil {
-		return nil, err
-	}
-	read, err := c().Read(ctx, retention.Reading{
-		From: request.GetFrom(), To: request.GetTo(), Roots: request.GetRoots(), Runs: request.GetRuns(), Archived: request.GetArchived(),
-	})
-	if err != nil {
-		return nil, copyError(err)
-	}
-	response := &tallyv1.ReadCopyResponse{First: read.First, Next: read.Next, UnreadRuns: read.UnreadRuns}
-	for _, hole := range read.Holes {
-		response.Holes = append(response.Holes, &tallyv1.PackSubtree{Height: uint32(hole.Height), N: hole.N})
-	}
-	return response, nil
-}
-
-// DescribeVolume implements the retention service.
-func (c Copies) DescribeVolume(ctx context.Context, _ *tallyv1.DescribeVolumeRequest) (*tallyv1.DescribeVolumeResponse, error) {
-	if err := require(ctx, deleters); err != nil {
-		return nil, err
-	}
-	v, err := c().Volume(ctx)
-	if err != nil {
-		return nil, copyError(err)
-	}
-	return &tallyv1.DescribeVolumeResponse{Id: v.ID, RootsEnd: v.RootsEnd, RunsEnd: v.RunsEnd, Archive: strings.ToValidUTF8(v.Archive, "?"), ArchiveWithin: v.ArchiveWithin}, nil
 }
 
 // EncodeCopy gives a copy's message.

@@ -1,8 +1,6 @@
 package rollback
 
 import (
-	"slices"
-
 	"tally/internal/base/wire"
 	"tally/internal/notary"
 	"tally/verify"
@@ -118,11 +116,8 @@ func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
 // Durable takes what BeginSync returned, once the disk and the notary have that record.
 func (g *Guard) Durable(mark Mark) {
 	assert(mark.Run == g.marks.run && mark.Count > g.marks.synced.Count, "R9: a mark never goes back")
-	if r := &g.record; g.HasNotary() {
-		assert(len(r.asked) > 0, "R16: a mark names only what the notary has recorded")
-		r.recorded = r.asked[0]
-		r.asked = slices.Delete(r.asked, 0, 1)
-	}
+	assert(!g.HasNotary() || g.record.asked != g.record.recorded, "R16: a mark names only what the notary has recorded")
+	g.record.recorded = g.record.asked
 	g.marks.synced, g.counts.marked = mark, mark.Counts.Own
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // The order is sync, notary, mark, speak (R16). The notary comes after the sync, or a power cut could leave it ahead of a true disk.
-// Neither the next sync nor the next call waits for it, so a disk may be several syncs ahead. Each stamp therefore lists every digest that the notary
+// The next sync does not wait for it, so a disk may be several syncs ahead. Each stamp therefore lists every digest that the notary
 // can hold while that stamp is the disk's last. A start is current if and only if the notary holds one of those.
 
 // Notarised is what a start knows once its notary has answered. It is zero for a voter with no notary.
@@ -18,7 +18,6 @@ type Notarised struct {
 	Binding notary.Binding
 	Digest  notary.Digest      // what the record holds
 	Unbound []verify.PublicKey // the disk's keys that are bound to another record, or to none
-	Resumed notary.Resumed     // as the notary last answered
 }
 
 // Claim is a stamp's part in this: the record is at one of From or at To, unless another disk has moved it.
@@ -38,25 +37,9 @@ func StartRequest(cluster verify.ClusterID, newest notary.Binding, last Stamp) n
 	return r
 }
 
-// AskNotary makes a start's calls, for the binding of the disk's newest key. It returns the record to go on with, unless the verdict
-// is notary.Stale. After notary.Unknown that is a new one, which next names. If it has been used already, a copy of this disk has run.
-func AskNotary(call func(notary.Request) (notary.Answer, error), cluster verify.ClusterID, newest notary.Binding, last Stamp, next func() notary.RecordID) (Notarised, notary.Verdict, error) {
-	if newest != (notary.Binding{}) {
-		request := StartRequest(cluster, newest, last)
-		if answer, err := call(request); err != nil || answer.Verdict != notary.Unknown {
-			return Notarised{Binding: newest, Digest: request.To, Resumed: answer.Resumed}, answer.Verdict, err
-		}
-	}
-	record := next()
-	answer, err := call(notary.Request{Cluster: cluster, Binding: notary.Binding{Record: record}})
-	if err != nil || answer.Verdict == notary.Stale {
-		return Notarised{}, answer.Verdict, err
-	}
-	return Notarised{Binding: notary.Binding{Notary: answer.Notary, Record: record}, Resumed: answer.Resumed}, notary.Unknown, nil
-}
-
-// WithVerdict adds that of AskNotary to what Assess found. After any but Recorded, the caller makes a new key. After Stale it first erases
-// the disk's keys, so that a crash cannot hide the loss, and asks again. Unbound is as in Notarised, for the record that was asked.
+// WithVerdict adds the answer to StartRequest to what Assess found. A disk with no bound key counts as notary.Unknown.
+// After any verdict but Recorded, the caller binds the new key to a new record. After Stale it first erases the disk's keys,
+// so that a crash cannot hide the loss. Unbound is as in Notarised, for the record that was asked.
 func (s Standing) WithVerdict(v notary.Verdict, unbound []verify.PublicKey) Standing {
 	if v == notary.Recorded && slices.Contains(unbound, s.Key) { // The last start ended before its mark named its new key.
 		v = notary.Unknown
@@ -73,8 +56,8 @@ func (s Standing) WithVerdict(v notary.Verdict, unbound []verify.PublicKey) Stan
 // record follows a running voter's digests. From recorded to newest, each contains the one before.
 type record struct {
 	Notarised
-	recorded notary.Digest   // the last that the notary has confirmed
-	asked    []notary.Digest // those of the calls under way
+	recorded notary.Digest // the last that the notary has confirmed
+	asked    notary.Digest // that of the last call
 	synced   notary.Digest
 	newest   notary.Digest // that of the last sync that has begun
 
@@ -83,7 +66,7 @@ type record struct {
 }
 
 func newRecord(n Notarised) record {
-	return record{Notarised: n, recorded: n.Digest, synced: n.Digest, newest: n.Digest, sum: n.Digest.Hash}
+	return record{Notarised: n, recorded: n.Digest, asked: n.Digest, synced: n.Digest, newest: n.Digest, sum: n.Digest.Hash}
 }
 
 // HasNotary reports whether this voter's votes wait for one.
@@ -124,12 +107,7 @@ func (r *record) claim() Claim {
 	if r.Binding == (notary.Binding{}) {
 		return Claim{}
 	}
-	return Claim{r.Binding.Record, slices.Compact(append(r.possible(), r.synced)), r.newest}
-}
-
-// possible lists what the notary may hold now.
-func (r *record) possible() []notary.Digest {
-	return append(append(make([]notary.Digest, 0, len(r.asked)+2), r.recorded), r.asked...)
+	return Claim{r.Binding.Record, slices.Compact([]notary.Digest{r.recorded, r.asked, r.synced}), r.newest}
 }
 
 // Synced says that the disk has finished the sync in hand.
@@ -138,10 +116,9 @@ func (g *Guard) Synced() { g.record.synced = g.record.newest }
 // Ask returns the call that has the notary record the last finished sync.
 func (g *Guard) Ask() notary.Request {
 	r := &g.record
-	assert(len(r.asked) < notary.MaxCalls && r.synced.Syncs > r.recorded.Syncs, "R16: a call is for a sync that has finished, and a stamp can list all calls")
-	from := r.possible()
-	r.asked = append(r.asked, r.synced)
-	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: from, To: r.synced, Resumed: r.Resumed}
+	assert(r.asked == r.recorded && r.synced.Syncs > r.recorded.Syncs, "R16: one call runs at a time, for a sync that has finished")
+	r.asked = r.synced
+	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked}
 }
 
 func (c Claim) put(w *wire.Writer) {

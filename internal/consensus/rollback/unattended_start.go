@@ -2,7 +2,6 @@ package rollback
 
 import (
 	"tally/internal/consensus/position"
-	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -43,24 +42,8 @@ func (g *Guard) Veto() *verify.Certificate {
 	return c
 }
 
-// NoteResume follows an operator's permit, and reports whether the notary must record it before any answer leaves. That is so unless
-// a peer that takes part is vouched for: a notary that has been replaced still vouches for a copy of its voter from before.
-func (g *Guard) NoteResume(vouched [seats]bool) bool {
-	if peers := g.peers(); !g.HasNotary() || vouched[peers[0]] || vouched[peers[1]] {
-		return false
-	}
-	g.record.Resumed = max(g.record.Resumed, notary.Resumed(g.voter.Members().Epoch+1))
-	return true
-}
-
-// ForgotResume reports that this voter may have forgotten what it answered under such a permit, in its present epoch or a later one.
-// Two peers that are vouched for may then both be old copies.
-func (g *Guard) ForgotResume() bool {
-	return !g.Vouched() && g.record.Resumed.Covers(g.voter.Members().Epoch)
-}
-
 // MayStartUnattended returns the keys of three processes that may make their own permit: fewer than two are proven,
-// all three have notaries and have answered this one, two are vouched for, and neither a witness, in its time, nor the notary vetoes.
+// all three have notaries and have answered this one, two are vouched for, and witnesses have had their time and show no veto.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 	if !g.HasNotary() || !g.over(g.began+g.timing.WitnessWait()) {
 		return keys, false
@@ -74,7 +57,7 @@ func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 		}
 		keys[seat], proven, vouched = word.Key, proven+count(word.Key == g.listed(seat)), vouched+count(word.Vouched)
 	}
-	return keys, proven < 2 && vouched >= 2 && !g.ForgotResume() && g.Veto() == nil
+	return keys, proven < 2 && vouched >= 2 && g.Veto() == nil
 }
 
 func count(b bool) int {

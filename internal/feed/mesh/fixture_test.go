@@ -111,7 +111,7 @@ func (c *cluster) fillLarge(count, attachment int) uint64 {
 
 func (c *cluster) voter(seat verify.Seat) *testNode {
 	v := c.start(Config{Name: seat.Identity, Address: seat.Address, Voter: &Voter{
-		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return !c.unswitched },
+		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return !c.unswitched }, Latency: func() time.Duration { return 0 },
 	}})
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -178,7 +178,7 @@ func (c *cluster) start(cfg Config) *testNode {
 	n, t := &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, c.network.Transport(cfg.Name, role)
 	cfg.Address, cfg.Log, cfg.Dial = cmp.Or(cfg.Address, cfg.Name+".example:7400"), n, c.dialer(t)
 	cfg.Logger, cfg.Poll = slog.New(slog.DiscardHandler), func(context.Context) {}
-	cfg.Alarms, cfg.Keys = alarm.NewBoard(cfg.Logger), nameKeys(cfg.Name)
+	cfg.Alarms = alarm.NewBoard(cfg.Logger)
 	if cfg.Skip == nil {
 		cfg.Skip = func(context.Context, []feed.Holder) {}
 	}

@@ -3,12 +3,31 @@
 package mesh
 
 import (
+	"net"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tally/internal/testing/knownbugs"
 )
+
+func TestARelayCannotInventItsChildsReport(t *testing.T) {
+	voter := newCluster(t).twoHeads()
+	for _, claim := range [][2]string{{"relay", "absent"}, {"relay", "second"}, {"leaf", "absent"}} {
+		if claimFor(voter, claim[0], claim[1], false) {
+			knownbugs.Show(t, "the voter takes the word of %q that %q, which never ran, holds a million entries", claim[0], claim[1])
+		}
+	}
+}
+
+func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
+	voter := newCluster(t).twoHeads()
+	for _, caller := range []string{"leaf", "stranger"} {
+		if claimFor(voter, caller, "absent", true) {
+			knownbugs.Show(t, "the voter takes the word of %q that a stopped learner is ahead of it, which stops a resume", caller)
+		}
+	}
+}
 
 // The relay lacks entries that nobody serves, and any of them may revoke the leaf.
 func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T) {
@@ -33,5 +52,18 @@ func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T)
 	}
 	if passed.Load() {
 		knownbugs.Show(t, "the relay holds %d entries, and sends %s chunks of those after %d", relay.Head().Size, leaf.cfg.Name, missed)
+	}
+}
+
+// Behind an uplink that a herd has filled, the first handshake may take that long.
+func TestALearnerWaitsForAHolderThatIsSlowToAnswer(t *testing.T) {
+	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
+		if l.calls["keeper"].link = nil; second >= 10 {
+			l.calls["keeper"].link = k
+			_ = l.handle(k, busy)
+		}
+	})
+	if waited < mostGrace {
+		knownbugs.Show(t, "it turns to a snapshot after %v, while it is still calling the keeper", waited)
 	}
 }

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tally/internal/base/wire"
@@ -34,10 +33,9 @@ const (
 	tagShared
 	tagAudit
 	tagTestimony
-	tagEndorsed // This and those after it wait for rules 4.
+	tagEndorsed // This and the next two wait for rules 4.
 	tagAttend
 	tagAttestation
-	tagSignedCensus
 	tags
 )
 
@@ -122,17 +120,13 @@ type (
 	attestation struct{ verify.Attestation }
 )
 
-// report is what a learner says of itself. Nothing shows that it is true.
+// report is what a learner says of itself. It is for display: nothing checks it.
 type report struct {
 	Name string
 	Size uint64
 	Lag  time.Duration // its clock minus its log time
 	Age  time.Duration // spent on the way
 	Late uint8         // stripes
-
-	// Made is when, in Unix milliseconds by its own clock. It and the signature travel only under rules 4.
-	Made      int64
-	Signature []byte
 }
 
 func (m hello) encode(w *wire.Writer) {
@@ -204,11 +198,7 @@ func (m nonce) encode(w *wire.Writer) {
 const reportBytes = 4 + 8 + 4 + 4 + 1 // without the name
 
 func (m census) encode(w *wire.Writer) {
-	signed, tag := slices.ContainsFunc(m, func(r report) bool { return len(r.Signature) > 0 }), tagCensus
-	if signed {
-		tag = tagSignedCensus
-	}
-	w.U8(tag)
+	w.U8(tagCensus)
 	w.U32(uint32(len(m)))
 	for _, r := range m {
 		w.Text(r.Name)
@@ -216,10 +206,6 @@ func (m census) encode(w *wire.Writer) {
 		writeMillis(w, r.Lag)
 		writeMillis(w, r.Age)
 		w.U8(r.Late)
-		if signed {
-			w.I64(r.Made)
-			w.Bytes(r.Signature)
-		}
 	}
 }
 

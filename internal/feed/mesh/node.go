@@ -50,7 +50,6 @@ type Config struct {
 	Thin    bool
 	Proxied bool   // its calls pass through a proxy, which pays for each one that stays open
 	Voter   *Voter // nil on a learner
-	Keys    Keys
 
 	// Skip takes a snapshot, if that is the way past what the sources hold.
 	Skip func(ctx context.Context, sources []feed.Holder)
@@ -72,7 +71,7 @@ type Voter struct {
 	// Amend logs changes to the roster that had a version.
 	Amend func(ctx context.Context, version uint64, set []roster.Member, remove []string) error
 	// Latency is how long its commands have taken to be saved of late. Serving old entries slows down when it rises.
-	Latency pace.Latency
+	Latency func() time.Duration
 	// Starved, if set, hears of each learner whose log stands still, and at what size.
 	Starved func(name, address string, size uint64)
 }

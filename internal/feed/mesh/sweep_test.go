@@ -3,7 +3,6 @@ package mesh
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,7 +63,6 @@ func TestSilentLearnersAreAllCalledAtABoundedRateAndStopNoSnapshot(t *testing.T)
 		var mu sync.Mutex
 		calls, total, skips := map[string]int{}, 0, 0
 		l := New(Config{
-			Keys: nameKeys(""),
 			Log:  &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c},
 			Skip: func(context.Context, []feed.Holder) { skips++ },
 			Dial: func(ctx context.Context, address, _ string) (*transport.Conn, error) {
@@ -96,30 +94,4 @@ func TestSilentLearnersAreAllCalledAtABoundedRateAndStopNoSnapshot(t *testing.T)
 			t.Errorf("%d snapshots after %d calls", skips, total)
 		}
 	})
-}
-
-// Behind an uplink that a herd has filled, the first handshake may take that long.
-func TestALearnerWaitsForAHolderThatIsSlowToAnswer(t *testing.T) {
-	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
-		if l.calls["keeper"].link = nil; second >= 10 {
-			l.calls["keeper"].link = k
-			_ = l.handle(k, busy)
-		}
-	})
-	if waited < mostGrace {
-		t.Errorf("it turns to a snapshot after %v, while it is still calling the keeper", waited)
-	}
-}
-
-func TestAHolderThatAnswersLateHasTheUsualTimeToSend(t *testing.T) {
-	const late = 12
-	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
-		if l.calls["keeper"].link = nil; second >= late {
-			l.calls["keeper"].link = k
-			_ = l.handle(k, holding(k.holding))
-		}
-	})
-	if want := late*reportTime + sendTime; waited < want || waited > want+2*reportTime {
-		t.Errorf("it turns to a snapshot after %v, want %v", waited, want)
-	}
 }

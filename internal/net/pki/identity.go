@@ -14,8 +14,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"tally/verify"
 )
 
 // Roles is a set of roles.
@@ -30,17 +28,14 @@ const (
 	Admin                     // changes membership and operates nodes
 	Monitor                   // reads status and metrics, and nothing of the log
 	Notary                    // records how far a voter has voted, and holds nothing of the log
-	Viewer                    // reads what a client of its owner reads, and submits nothing
 
-	// OfOwner is either role that acts for the owner in its name.
-	OfOwner = Client | Viewer
 	// Node is either kind of server that holds the log.
 	Node = Voter | Learner
 	// Server is whatever has an address and listens there.
 	Server = Node | Notary
 )
 
-var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor", "notary", "viewer"}
+var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor", "notary"}
 
 // ParseRoles turns role names into a set.
 func ParseRoles(names ...string) (Roles, error) {
@@ -79,11 +74,6 @@ type Identity struct {
 
 func (id Identity) String() string { return fmt.Sprintf("%s (%s)", id.Name, id.Roles) }
 
-// SameOwner reports whether both act for one owner.
-func (id Identity) SameOwner(other Identity) bool {
-	return id.Roles.Has(OfOwner) && other.Roles.Has(OfOwner) && verify.Owner(id.Name) == verify.Owner(other.Name)
-}
-
 // Require returns an error that names the missing role unless id holds one of the wanted roles.
 func (id Identity) Require(wanted Roles) error {
 	if id.Roles.Has(wanted) {
@@ -93,12 +83,12 @@ func (id Identity) Require(wanted Roles) error {
 }
 
 // Names end up in file names, logs, terminals and metric labels, so they are plain.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*(\+[A-Za-z0-9._@-]+)?$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
 
 // CheckName refuses a name that a certificate cannot carry.
 func CheckName(name string) error {
 	if len(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("invalid name %q: use 1 to 64 letters, digits and . _ @ -, starting with a letter or digit, and at most one + before a label", name)
+		return fmt.Errorf("invalid name %q: use 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", name)
 	}
 	return nil
 }

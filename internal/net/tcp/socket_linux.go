@@ -3,18 +3,15 @@ package tcp
 import (
 	"cmp"
 	"errors"
-	"io"
 	"math"
 	"net"
-	"sync"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // control calls use with conn's descriptor, which stays open meanwhile.
-func control(conn io.Closer, use func(fd int) error) error {
+func control(conn net.Conn, use func(fd int) error) error {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return errors.ErrUnsupported
@@ -40,36 +37,13 @@ func Detach(conn net.Conn) (fd int, err error) {
 	return fd, err
 }
 
-// offering is the memory of one offer. A crowd makes one for each command, so it leaves no garbage.
-type offering struct {
-	bytes []byte
-	taken int
-	send  func(fd uintptr)
-}
-
-var offerings = sync.Pool{New: func() any {
-	o := new(offering)
-	o.send = func(fd uintptr) {
-		// The call never waits. Unless it is raw, the runtime's monitor hands this thread's processor to another during each slow one.
-		start := unsafe.Pointer(unsafe.SliceData(o.bytes))
-		if n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(start), uintptr(len(o.bytes)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0); errno == 0 {
-			o.taken = int(n)
-		}
-	}
-	return o
-}}
-
-func offer(conn *net.TCPConn, p []byte) int {
-	raw, err := conn.SyscallConn()
-	if err != nil {
-		return 0
-	}
-	o := offerings.Get().(*offering)
-	defer offerings.Put(o)
-	o.bytes, o.taken = p, 0
-	_ = raw.Control(o.send) // The next Write finds any error.
-	o.bytes = nil
-	return o.taken
+// Offer writes as much of p as the kernel takes at once. It leaves any error for a Write of the rest to find.
+func Offer(conn net.Conn, p []byte) (n int) {
+	_ = control(conn, func(fd int) (err error) {
+		n, err = unix.SendmsgN(fd, p, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		return err
+	})
+	return max(n, 0)
 }
 
 // SendingOn asks the kernel about conn. It gives zeros if the kernel does not say.

@@ -3,7 +3,6 @@
 package tcp
 
 import (
-	"context"
 	"errors"
 	"net"
 )
@@ -11,9 +10,8 @@ import (
 // Detach needs Linux.
 func Detach(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
 
-func emptyQueue(context.Context, net.Listener) {}
-
-func offer(*net.TCPConn, []byte) int { return 0 }
+// Offer leaves all of its bytes for a Write.
+func Offer(net.Conn, []byte) int { return 0 }
 
 // SendingOn gives zeros, since only Linux is asked.
 func SendingOn(net.Conn) Sending { return Sending{} }

@@ -13,17 +13,7 @@ func Dialer() *net.Dialer { return &net.Dialer{Control: configure} }
 
 // Listen listens on a TCP address. The connections that it accepts inherit its options.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: configure}
-	config.SetMultipathTCP(false) // Such a socket takes no filter, which CloseGently needs.
-	return config.Listen(ctx, "tcp", address)
-}
-
-// CloseGently closes a listener once its owner has accepted every connection that the kernel has made, or ctx has ended.
-// A plain Close resets those, and their callers cannot tell that nothing was read. A caller that comes meanwhile
-// gets no answer, and is refused when it tries again. Only Linux allows this.
-func CloseGently(ctx context.Context, listener net.Listener) error {
-	emptyQueue(ctx, listener)
-	return listener.Close()
+	return (&net.ListenConfig{Control: configure}).Listen(ctx, "tcp", address)
 }
 
 // Sending describes the sending half of a connection.
@@ -37,18 +27,3 @@ type Sending struct {
 
 // Detached is a connection whose socket was taken by Detach. Control calls use with its descriptor, if it is open.
 type Detached interface{ Control(use func(fd int)) }
-
-// Offerer is a connection around a socket that says for itself what [Offer] does.
-type Offerer interface{ OfferTCP(p []byte) int }
-
-// Offer writes as much of p as the kernel takes at once. It leaves any error for a Write of the rest to find.
-// It writes nothing to any other kind of connection, even one that embeds a socket: that one's Write may change the bytes.
-func Offer(conn net.Conn, p []byte) int {
-	switch conn := conn.(type) {
-	case *net.TCPConn:
-		return offer(conn, p)
-	case Offerer:
-		return conn.OfferTCP(p)
-	}
-	return 0
-}

@@ -46,12 +46,6 @@ type link struct {
 	writeMu  sync.Mutex
 	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
-
-	// The layers above lie here. Among thousands of connections, each object of its own would miss the cache for every message.
-	secured stream
-	given   Conn
-
-	requestBy atomic.Pointer[time.Time] // until when a stop waits for it
 }
 
 func (t *Transport) track(raw net.Conn) *link {
@@ -196,9 +190,8 @@ type stream struct {
 }
 
 func newConn(secure *tls.Conn, l *link) *Conn {
-	l.secured = stream{Conn: secure, link: l}
-	l.given = Conn{Conn: &l.secured, Peer: l.peer, stream: &l.secured}
-	return &l.given
+	s := &stream{Conn: secure, link: l}
+	return &Conn{Conn: s, Peer: l.peer, stream: s}
 }
 
 // brakedRead holds about two calls.

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -37,7 +36,6 @@ const (
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
-	Runs     = "tally-runs/1"
 	Tunnel   = "tally-tunnel/1"
 	Notary   = "tally-notary/1"
 )
@@ -50,10 +48,9 @@ var callers = map[string]pki.Roles{
 	Feed:     pki.Node | pki.Reader,
 	Mesh:     pki.Node,
 	Snapshot: pki.Node,
-	Runs:     pki.Node,
 	Tunnel:   pki.Learner,
 	Submit:   pki.Client,
-	Read:     pki.Node | pki.OfOwner | pki.Reader | pki.Admin,
+	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
 }
 
 const (
@@ -76,8 +73,6 @@ type Config struct {
 	// CatchUp, if set, asks for newer trust after a handshake with address has failed for lack of it, and
 	// reports whether to try again.
 	CatchUp func(ctx context.Context, address string) bool
-	// Confirm, if set, is a further check of the certificate of the node at an address, before anything is sent there.
-	Confirm func(certificate *x509.Certificate, address ...string) error
 	Budget  budget.Node // bounds the connections, in and out
 }
 
@@ -103,9 +98,6 @@ type Transport struct {
 	tunnelled chan net.Conn // for Serve to accept
 
 	sweeps sweeps
-
-	serving  atomic.Pointer[server]
-	draining atomic.Bool
 }
 
 // New returns a transport. It starts nothing.
@@ -174,8 +166,7 @@ type Conn struct {
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.
-// The far end is some voter or learner of this cluster, for the protocol Notary some notary, and for Read perhaps a branch of the caller's.
-// Check Peer if it matters which.
+// The far end is some voter or learner of this cluster, or for the protocol Notary some notary: check Peer if it matters which.
 func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -223,18 +214,13 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 	switch {
 	case protocol == Notary:
 		settings = t.config.Credentials.NotaryConfig
-	case protocol == Read:
-		settings = t.config.Credentials.ReadConfig
 	case protocol == "h2":
 		settings = t.config.Credentials.WebConfig
 	case l.source:
 		settings = t.config.Credentials.ClientConfig
 	}
 	secure := tls.Client(l, settings(offered...))
-	if err = l.handshake(ctx, secure); err == nil && t.config.Confirm != nil {
-		err = t.config.Confirm(l.certificate.Load(), address)
-	}
-	if err != nil {
+	if err := l.handshake(ctx, secure); err != nil {
 		_ = l.Close()
 		return nil, nil, explainHandshake(address, err)
 	}

@@ -16,7 +16,6 @@ import (
 	"tally/internal/net/enrol"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/transport"
-	"tally/internal/replica"
 	"tally/verify"
 )
 
@@ -26,26 +25,22 @@ const (
 	deposeTime  = 5 * time.Second
 )
 
-// awaitStandstill returns the view at which the log has stood for stillAfter, or nil once ctx ends.
-// No learner may take longer, even to spare the voters a herd's calls: voters that have gone back wait only 2 s for a witness (R9, R17).
-func (m *Memory) awaitStandstill(ctx context.Context) *replica.View {
-	view, since := m.replica.View(), time.Now()
-	for wait.Sleep(ctx, lookEvery) {
-		if now := m.replica.View(); now.Certificate != view.Certificate || now.Certificate == (verify.Certificate{}) {
-			view, since = now, time.Now()
-		} else if time.Since(since) >= stillAfter {
-			return view
-		}
-	}
-	return nil
-}
-
 // AsStranger shows a testimony with no credential, and returns the newest epoch that the node knows.
 type AsStranger func(ctx context.Context, address string, t enrol.Testimony) (knownEpoch uint64, err error)
 
 // Depose shows the learner's certificate to the voters and the seeds for as long as its log stands still, until ctx ends.
 func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStranger, seeds []string) error {
-	for view := m.awaitStandstill(ctx); view != nil; view = m.awaitStandstill(ctx) {
+	for ctx.Err() == nil {
+		view := m.replica.View()
+		moved := func() bool { return m.replica.View().Certificate != view.Certificate }
+		for since := time.Now(); !moved() && time.Since(since) < stillAfter; {
+			if !wait.Sleep(ctx, lookEvery) {
+				return nil
+			}
+		}
+		if view.Certificate == (verify.Certificate{}) || moved() {
+			continue
+		}
 		addresses := slices.Clone(seeds)
 		for _, seat := range view.Trust.History().Membership().Seats {
 			addresses = append(addresses, seat.Address)
@@ -56,7 +51,7 @@ func (m *Memory) Depose(ctx context.Context, web *http.Client, asStranger AsStra
 		for _, address := range slices.Compact(addresses) {
 			calls.Go(func() { m.deposeAt(standing, web, asStranger, address) })
 		}
-		for m.replica.View().Certificate == view.Certificate && wait.Sleep(ctx, lookEvery) {
+		for !moved() && wait.Sleep(ctx, lookEvery) {
 		}
 		stop()
 		calls.Wait()

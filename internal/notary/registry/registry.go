@@ -176,14 +176,13 @@ func encodeRecord(held notary.Record) []byte {
 	w.Raw(held.Cluster[:])
 	w.Text(held.Voter)
 	held.Digest.Put(&w)
-	w.U64(uint64(held.Resumed))
 	return w
 }
 
 func readRecord(in *wire.Reader) (held notary.Record) {
 	in.Fill(held.ID[:])
 	in.Fill(held.Cluster[:])
-	held.Voter, held.Digest, held.Resumed = in.Text(), notary.ReadDigest(in), notary.Resumed(in.U64())
+	held.Voter, held.Digest = in.Text(), notary.ReadDigest(in)
 	return held
 }
 

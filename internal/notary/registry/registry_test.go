@@ -134,7 +134,7 @@ func TestTheFormatIsPinned(t *testing.T) {
 		mem.MkdirAll("data/records"),
 		record.Create(mem, "data/registry", append(binding.Notary[:], 0, 0, 0, 1)),
 		record.Create(mem, "data/records/02000000000000000000000000000000",
-			fmt.Appendf(nil, "%s%s\x00\x00\x00\x01a\x00\x00\x00\x00\x00\x00\x00\x07%s%s", binding.Record[:], cluster[:], held.Hash[:], make([]byte, 8))),
+			fmt.Appendf(nil, "%s%s\x00\x00\x00\x01a\x00\x00\x00\x00\x00\x00\x00\x07%s", binding.Record[:], cluster[:], held.Hash[:])),
 	))
 	r := logtest.Must(registry.Open(mem, dir))
 	mustFind(t, r, advance(binding, 5, 6), notary.Stale)

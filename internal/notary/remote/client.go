@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,25 +30,14 @@ type Client struct {
 	life    context.Context // ends with Close
 	end     context.CancelFunc
 
-	turn chan struct{} // holds a token while a reply is awaited. Only its holder reads, connects or hangs up.
+	turn chan struct{}   // holds a token during an exchange, which then owns the fields below
+	conn *transport.Conn // nil unless it is known to owe no answer
 	in   *bufio.Reader
-
-	sending sync.Mutex // taken after turn
-	conn    *transport.Conn
-	owed    []sent // what conn has yet to answer, in order
 
 	mu     sync.Mutex
 	status Status
 	heard  time.Time
 }
-
-// sent is a request, or nil for a probe.
-type sent struct {
-	request *notary.Request
-	at      time.Time
-}
-
-func (s sent) is(r *notary.Request) bool { return s.request != nil && s.request.Equal(*r) }
 
 // Status is what a client last knew of its notary.
 type Status struct {
@@ -69,43 +57,20 @@ func NewClient(via *transport.Transport, address string) *Client {
 	return c
 }
 
-// Send implements [notary.Caller]. So few requests are ever owed that the write finds room at once.
-func (c *Client) Send(request notary.Request) {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	if c.conn != nil && len(c.owed) < 2*notary.MaxCalls && (len(c.owed) == 0 || !c.owed[len(c.owed)-1].is(&request)) {
-		c.send(&request)
-	}
-}
-
-// send leaves an error to the next read.
-func (c *Client) send(request *notary.Request) {
-	var raw []byte
-	if request != nil {
-		raw = request.Append(nil)
-	}
-	c.owed = append(c.owed, sent{request, time.Now()})
-	if send(c.conn, 1, raw) != nil {
-		_ = c.conn.SetDeadline(time.Now())
-	}
-}
-
-// Await implements [notary.Caller].
-func (c *Client) Await(ctx context.Context, newest notary.Request) (request notary.Request, answer notary.Answer, err error) {
-	var first sent
-	err = c.exchange(ctx, &newest, func(of sent, reply []byte) (_ notary.ID, err error) {
+// Call makes one attempt.
+func (c *Client) Call(ctx context.Context, request notary.Request) (answer notary.Answer, err error) {
+	began := time.Now()
+	err = c.exchange(ctx, request.Append(nil), func(reply []byte) (_ notary.ID, err error) {
 		answer, err = notary.ParseAnswer(reply)
-		first = of
 		return answer.Notary, err
 	})
-	if err != nil {
-		return request, answer, err
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.status.Requests++
+		c.status.RequestTime += time.Since(began)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.status.Requests++
-	c.status.RequestTime += time.Since(first.at)
-	return *first.request, answer, nil
+	return answer, err
 }
 
 // Probe asks the notary for a sign of life, unless it has just given one. That also keeps an idle connection open.
@@ -118,7 +83,7 @@ func (c *Client) Probe(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTime)
 	defer cancel()
-	return c.exchange(ctx, nil, func(_ sent, reply []byte) (id notary.ID, _ error) {
+	return c.exchange(ctx, nil, func(reply []byte) (id notary.ID, _ error) {
 		if len(reply) != len(id) {
 			return id, errors.New("its answer is no id")
 		}
@@ -126,7 +91,7 @@ func (c *Client) Probe(ctx context.Context) error {
 	})
 }
 
-func (c *Client) exchange(ctx context.Context, request *notary.Request, parse func(sent, []byte) (notary.ID, error)) error {
+func (c *Client) exchange(ctx context.Context, request []byte, parse func([]byte) (notary.ID, error)) error {
 	select {
 	case c.turn <- struct{}{}:
 		defer func() { <-c.turn }()
@@ -137,9 +102,9 @@ func (c *Client) exchange(ctx context.Context, request *notary.Request, parse fu
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
 	var id notary.ID
-	of, reply, err := c.ask(ctx, request)
+	reply, err := c.ask(ctx, request)
 	if err == nil {
-		id, err = parse(of, reply)
+		id, err = parse(reply)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -149,64 +114,39 @@ func (c *Client) exchange(ctx context.Context, request *notary.Request, parse fu
 	return err
 }
 
-func (c *Client) ask(ctx context.Context, request *notary.Request) (of sent, reply []byte, err error) {
+func (c *Client) ask(ctx context.Context, request []byte) (reply []byte, err error) {
 	if c.life.Err() != nil {
-		return of, nil, net.ErrClosed
+		return nil, net.ErrClosed
 	}
 	if c.conn == nil {
-		conn, err := c.via.Dial(transport.Eagerly(ctx, redialEvery), c.address, transport.Notary)
-		if err != nil {
-			return of, nil, err
+		if c.conn, err = c.via.Dial(transport.Eagerly(ctx, redialEvery), c.address, transport.Notary); err != nil {
+			return nil, err
 		}
-		c.replaceConn(conn)
-		c.in = bufio.NewReader(conn)
+		c.in = bufio.NewReader(c.conn)
 	}
 	conn := c.conn
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })
-	// A probe passes over the answers before its own. Whoever wants them asks again.
-	for c.sendUnlessOwed(request); err == nil; {
-		if reply, err = frame.Read(c.in, nil, maxFrame); err == nil {
-			if of = c.takeOwed(); (of.request == nil) == (request == nil) {
-				break
-			}
-		}
+	if err = send(conn, request); err == nil {
+		reply, err = frame.Read(c.in, nil, maxFrame)
 	}
 	if !stop() {
 		err = errors.New("it gives no answer")
 	}
 	switch {
 	case err != nil:
-		c.replaceConn(nil) // A late answer would pass for that of the next request.
-		return of, nil, fmt.Errorf("%s at %s: %w", conn.Peer.Name, c.address, err)
+		c.hangUp() // A late answer would pass for that of the next request.
+		return nil, fmt.Errorf("%s at %s: %w", conn.Peer.Name, c.address, err)
 	case len(reply) == 0 || reply[0] != answered:
-		return of, nil, fmt.Errorf("%s at %s refuses: %.300q", conn.Peer.Name, c.address, reply[min(1, len(reply)):])
+		return nil, fmt.Errorf("%s at %s refuses: %.300q", conn.Peer.Name, c.address, reply[min(1, len(reply)):])
 	}
-	return of, reply[1:], nil
+	return reply[1:], nil
 }
 
-func (c *Client) sendUnlessOwed(request *notary.Request) {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	if request == nil || len(c.owed) == 0 {
-		c.send(request)
-	}
-}
-
-func (c *Client) takeOwed() sent {
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	first := c.owed[0]
-	c.owed = slices.Delete(c.owed, 0, 1)
-	return first
-}
-
-func (c *Client) replaceConn(conn *transport.Conn) {
+func (c *Client) hangUp() {
 	if c.conn != nil {
 		_ = c.conn.Close()
+		c.conn = nil
 	}
-	c.sending.Lock()
-	defer c.sending.Unlock()
-	c.conn, c.owed = conn, nil
 }
 
 // Status waits for no exchange.
@@ -220,6 +160,6 @@ func (c *Client) Status() Status {
 func (c *Client) Close() {
 	c.end()
 	c.turn <- struct{}{}
-	c.replaceConn(nil)
+	c.hangUp()
 	<-c.turn
 }

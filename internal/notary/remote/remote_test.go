@@ -3,7 +3,6 @@ package remote_test
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,54 +47,12 @@ func (s served) advance(from, to uint64) notary.Request {
 	return notary.Request{Binding: s.binding, From: []notary.Digest{{Syncs: from}}, To: notary.Digest{Syncs: to}}
 }
 
-func call(ctx context.Context, c *remote.Client, r notary.Request) (notary.Answer, error) {
-	_, answer, err := c.Await(ctx, r)
-	return answer, err
-}
-
-func TestCallsOverlapAndEachIsAnsweredOnlyOnceItIsDurable(t *testing.T) {
-	t.Parallel()
-	mem := disk.NewMem()
-	s := serve(t, mem, "data", pki.Notary)
-	c := s.client(t, "a", pki.Voter)
-	logtest.Must(call(t.Context(), c, s.advance(0, 1)))
-	var syncs atomic.Uint64
-	allSent := make(chan struct{})
-	mem.SetHook(func(op disk.Op, _ string) error {
-		if op == disk.OpSync {
-			<-allSent
-			syncs.Add(1)
-		}
-		return nil
-	})
-	requests := []notary.Request{s.advance(1, 2)}
-	for len(requests) < notary.MaxCalls {
-		next := requests[len(requests)-1]
-		next.From, next.To.Syncs = append(next.From, next.To), next.To.Syncs+1
-		requests = append(requests, next)
-	}
-	for _, r := range requests {
-		c.Send(r)
-	}
-	close(allSent)
-	durable := map[uint64]bool{}
-	for _, want := range requests {
-		r, answer, err := c.Await(t.Context(), requests[len(requests)-1])
-		if durable[answer.Syncs] = true; err != nil || !r.Equal(want) || answer.Verdict != notary.Recorded || answer.Syncs < r.To.Syncs {
-			t.Fatalf("the answer to sync %d is for %d: %+v: %v", want.To.Syncs, r.To.Syncs, answer, err)
-		}
-	}
-	if syncs.Load() != uint64(len(durable)) {
-		t.Errorf("%d syncs for the records %v", syncs.Load(), durable)
-	}
-}
-
 func TestALateAnswerIsNotTakenForThatOfTheNextRequest(t *testing.T) {
 	t.Parallel()
 	mem := disk.NewMem()
 	s := serve(t, mem, "data", pki.Notary)
 	c := s.client(t, "a", pki.Voter)
-	logtest.Must(call(t.Context(), c, s.advance(0, 1)))
+	logtest.Must(c.Call(t.Context(), s.advance(0, 1)))
 	ctx, giveUp := context.WithCancel(t.Context())
 	gaveUp := make(chan struct{})
 	mem.SetHook(func(op disk.Op, _ string) error {
@@ -105,11 +62,11 @@ func TestALateAnswerIsNotTakenForThatOfTheNextRequest(t *testing.T) {
 		}
 		return nil
 	})
-	if answer, err := call(ctx, c, s.advance(1, 2)); err == nil || c.Status().Problem == nil {
+	if answer, err := c.Call(ctx, s.advance(1, 2)); err == nil || c.Status().Problem == nil {
 		t.Errorf("a notary that has not synced gives %+v", answer)
 	}
 	close(gaveUp)
-	if answer := logtest.Must(call(t.Context(), c, s.advance(1, 1))); answer.Verdict != notary.Stale {
+	if answer := logtest.Must(c.Call(t.Context(), s.advance(1, 1))); answer.Verdict != notary.Stale {
 		t.Errorf("a voter that has gone back gets %+v", answer)
 	}
 }
@@ -122,7 +79,7 @@ func TestOnlyANotaryAnswersAndOnlyForTheCallersOwnRecord(t *testing.T) {
 		"takes the role voter": s.client(t, "a", pki.Admin),
 		"not a notary":         impostor.client(t, "a", pki.Voter),
 	} {
-		if _, err := call(t.Context(), c, s.advance(0, 1)); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := c.Call(t.Context(), s.advance(0, 1)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -134,7 +91,7 @@ func BenchmarkCall(b *testing.B) {
 	c := s.client(b, "a", pki.Voter)
 	for syncs := uint64(0); b.Loop(); syncs++ {
 		ctx, cancel := context.WithTimeout(b.Context(), time.Minute)
-		logtest.Must(call(ctx, c, s.advance(syncs, syncs+1)))
+		logtest.Must(c.Call(ctx, s.advance(syncs, syncs+1)))
 		cancel()
 	}
 }

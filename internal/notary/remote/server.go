@@ -1,4 +1,4 @@
-// Package remote carries a voter's requests to its notary over one connection that stays open. They overlap, and are answered in order.
+// Package remote carries a voter's requests to its notary, one at a time, over one connection that stays open.
 //
 // Each message is a frame. A voter sends a request, or an empty frame to ask for the notary's id. The notary's frame starts
 // with a byte: 0 before its answer or its id, and 1 before the text of a refusal.
@@ -27,12 +27,10 @@ const (
 	silenceLimit = 10 * time.Second
 )
 
-// send writes some copies of a frame at once, so that they are one TLS record and one packet.
-func send(w io.Writer, copies int, parts ...[]byte) error {
+// send writes once, so that a message is one TLS record and one packet.
+func send(w io.Writer, parts ...[]byte) error {
 	var whole bytes.Buffer
-	for range copies {
-		_ = frame.Write(&whole, parts...) // A buffer takes everything.
-	}
+	_ = frame.Write(&whole, parts...) // A buffer takes everything.
 	_, err := w.Write(whole.Bytes())
 	return err
 }
@@ -53,10 +51,6 @@ func (s *Server) Serve(conn *transport.Conn) {
 	in, buffer := bufio.NewReader(conn), make([]byte, maxFrame)
 	for conn.SetDeadline(time.Now().Add(silenceLimit)) == nil {
 		request, err := frame.Read(in, buffer, maxFrame)
-		count := 1
-		for ; err == nil && isCovered(request, in); count++ { // One sync does for all that came during the last.
-			request, err = frame.Read(in, buffer, maxFrame)
-		}
 		if err != nil {
 			return
 		}
@@ -65,22 +59,10 @@ func (s *Server) Serve(conn *transport.Conn) {
 		if err != nil {
 			kind, reply = refused, []byte(err.Error())
 		}
-		if send(conn, count, []byte{kind}, reply[:min(len(reply), maxFrame-1)]) != nil {
+		if send(conn, []byte{kind}, reply[:min(len(reply), maxFrame-1)]) != nil {
 			return
 		}
 	}
-}
-
-// isCovered reports whether the next request has arrived already, and covers this one.
-func isCovered(raw []byte, in *bufio.Reader) bool {
-	arrived, _ := in.Peek(in.Buffered()) // It is buffered, so Peek cannot fail.
-	next, _, whole, _ := frame.Cut(arrived, maxFrame)
-	if !whole {
-		return false
-	}
-	earlier, err := notary.ParseRequest(raw)
-	later, laterErr := notary.ParseRequest(next)
-	return err == nil && laterErr == nil && later.Covers(earlier)
 }
 
 // Refuse has every later request refused for a cause, or answered again if that is nil.

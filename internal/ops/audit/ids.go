@@ -5,14 +5,13 @@ import (
 	"slices"
 	"sync"
 
-	"tally/internal/consensus"
 	"tally/verify"
 )
 
 const (
 	idGeneration = 1 << 22
 	// maxGenerations bounds the memory for ids. The full ones hold more than a voter may remember.
-	maxGenerations = consensus.WindowIDs/idGeneration + 2
+	maxGenerations = 8
 	idShards       = 4 // They are filled side by side, since nearly every insertion misses the cache.
 )
 

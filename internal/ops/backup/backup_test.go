@@ -3,10 +3,10 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -249,7 +249,7 @@ func TestCheckFindsAnyChange(t *testing.T) {
 		for i, f := range m.Files {
 			name := filepath.Join(copied, f.Name)
 			testkit.Must(t, disk.WriteFile(forged, name, bytes.Replace(logtest.Must(disk.ReadFile(n.fs, name)), []byte(word), bytes.ToUpper([]byte(word)), 1)))
-			m.Files[i].SHA256 = sha256.Sum256(logtest.Must(disk.ReadFile(forged, name)))
+			m.Files[i].SHA256 = logtest.Must(pourFile(t.Context(), io.Discard, forged, name))
 		}
 		testkit.Must(t, disk.WriteFile(forged, copied+"/"+manifestName, logtest.Must(json.Marshal(m))))
 		testkit.WantError(t, check(forged), ErrDamaged)

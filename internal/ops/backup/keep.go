@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"io/fs"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -60,31 +61,25 @@ func (to Target) oldKind(m Manifest) retention.Kind {
 
 // keep moves the old log's files into a folder.
 func (to Target) keep(existing []File, dir string) error {
-	old := slices.DeleteFunc(slices.Clone(existing), func(f File) bool { return stays(f.Name) })
-	if err := move(to.FS, old, to.Data, dir); err != nil {
-		return err
-	}
-	return errors.Join(to.FS.SyncDir(filepath.Dir(dir)), to.FS.SyncDir(to.Data))
-}
-
-// move gives files their names in another folder, durably.
-func move(fsys disk.FS, files []File, from, dir string) error {
-	folders := []string{dir}
-	for _, f := range files {
+	folders := []string{dir, filepath.Dir(dir), to.Data}
+	for _, f := range existing {
+		if path.Dir(f.Name) == evidenceDir {
+			continue
+		}
 		name := filepath.Join(dir, f.Name)
 		if folder := filepath.Dir(name); !slices.Contains(folders, folder) {
 			folders = slices.Insert(folders, 0, folder)
 		}
-		if err := fsys.MkdirAll(filepath.Dir(name)); err != nil {
+		if err := to.FS.MkdirAll(filepath.Dir(name)); err != nil {
 			return err
 		}
-		if err := fsys.Rename(filepath.Join(from, f.Name), name); err != nil {
+		if err := to.FS.Rename(filepath.Join(to.Data, f.Name), name); err != nil {
 			return err
 		}
 	}
 	var err error
 	for _, folder := range folders {
-		err = errors.Join(err, fsys.SyncDir(folder))
+		err = errors.Join(err, to.FS.SyncDir(folder))
 	}
 	return err
 }

@@ -117,11 +117,10 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if m.Thin && !store.RanThin(to.FS, to.Data) { // The roots are the same without the attachments.
 		copied = m.First
 	}
-	lacked, _, end := old.within(copied, retention.NoVoters)
-	if lacked >= end {
+	if first, _, end := old.within(copied, retention.NoVoters); first >= end {
 		return nil
 	}
-	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), lacked, size, root)
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
 	if err != nil {
 		return err
 	}

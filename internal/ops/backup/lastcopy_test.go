@@ -170,7 +170,7 @@ func (n *node) bringBackup(other *node) Target {
 	}
 	bring(copied)
 	to := Target{FS: n.fs, Data: data, Overwrite: true}
-	to.HeldFrom = func(context.Context, verify.Membership, uint64, uint64, *verify.Hash) (uint64, error) { return 0, nil }
+	to.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) { return 0, nil }
 	to.OpenArchive = func(place string) (*archive.Archive, error) { return archive.Open(place, n.Genesis) }
 	return to
 }
@@ -214,7 +214,7 @@ func TestAVoterIsAskedForTheRootOfADamagedLog(t *testing.T) {
 	n.grow()
 	to := n.bringBackup(other)
 	testkit.Must(t, n.fs.Remove(data+"/head"))
-	to.HeldFrom = func(_ context.Context, _ verify.Membership, _, size uint64, root *verify.Hash) (uint64, error) {
+	to.HeldFrom = func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
 		if root == nil || size != n.Tree.Size() || *root != n.Certificate().Root {
 			t.Errorf("it is asked for the root %v at size %d", root, size)
 		}
@@ -273,7 +273,7 @@ func TestAThinBackupIsNoCopyOfAFullLog(t *testing.T) {
 	to := n.bringBackup(thin)
 	alone := to
 	alone.Thin, to.Thin = true, true
-	alone.HeldFrom = func(context.Context, verify.Membership, uint64, uint64, *verify.Hash) (uint64, error) {
+	alone.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {
 		return n.Tree.Size(), nil
 	}
 	testkit.WantError(t, n.restore(alone), ErrLastCopy)

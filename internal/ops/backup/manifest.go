@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"tally/internal/base/jsonfile"
-	"tally/internal/references/runs"
 	"tally/internal/replica/snapshot"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
@@ -56,8 +55,7 @@ type File struct {
 	Bytes  int64       `json:"bytes"`
 	SHA256 verify.Hash `json:"sha256"`
 
-	holes  int64 // the bytes that take no room where it lies
-	staged bool  // a restore has a sound copy in its staging folder
+	holes int64 // the bytes that take no room where it lies
 }
 
 // Bytes is the backup's size on disk.
@@ -83,7 +81,7 @@ func replaced() []string { return append(store.Names(), snapshot.Dir) }
 // belongs reports whether a backup may hold a file of this name. No other is ever copied, in either direction.
 func belongs(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return fs.ValidPath(name) && strings.Count(name, "/") <= 1 && (top == evidenceDir || top == runs.Dir || slices.Contains(replaced(), top))
+	return fs.ValidPath(name) && strings.Count(name, "/") <= 1 && (top == evidenceDir || slices.Contains(replaced(), top))
 }
 
 func parseManifest(data []byte) (m Manifest, err error) {
@@ -144,27 +142,25 @@ func listFiles(fsys disk.FS, dir string) (files []File, err error) {
 	return files, err
 }
 
-// pour writes a file's contents to w.
-func pour(ctx context.Context, w io.Writer, f disk.File) error {
+// pour writes a file's contents to w, and returns their hash.
+func pour(ctx context.Context, w io.Writer, f disk.File) (verify.Hash, error) {
 	size, err := f.Size()
-	buffer := make([]byte, 1<<20)
+	hash, buffer := sha256.New(), make([]byte, 1<<20)
 	for at := int64(0); at < size && err == nil; at += int64(len(buffer)) {
 		if err = ctx.Err(); err == nil {
-			_, err = io.CopyBuffer(w, io.NewSectionReader(f, at, int64(len(buffer))), buffer)
+			_, err = io.CopyBuffer(io.MultiWriter(w, hash), io.NewSectionReader(f, at, int64(len(buffer))), buffer)
 		}
 	}
-	return err
+	return verify.Hash(hash.Sum(nil)), err
 }
 
-func hashFile(ctx context.Context, fsys disk.FS, name string) (verify.Hash, error) {
+func pourFile(ctx context.Context, w io.Writer, fsys disk.FS, name string) (verify.Hash, error) {
 	f, err := disk.Open(fsys, name)
 	if err != nil {
 		return verify.Hash{}, err
 	}
 	defer f.Close()
-	hash := sha256.New()
-	err = pour(ctx, hash, f)
-	return verify.Hash(hash.Sum(nil)), err
+	return pour(ctx, w, f)
 }
 
 // writeFile durably makes a file, and its folder.

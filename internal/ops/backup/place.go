@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
 )
 
 // errNoFolder is for a script's unset variable, which would otherwise pass for a new folder and mean the current one.
@@ -20,7 +19,7 @@ func checkOutside(dir, data string) error {
 	if dir == "" {
 		return errNoFolder
 	}
-	for _, name := range append(replaced(), store.StagingDir) {
+	for _, name := range replaced() {
 		if within := resolve(filepath.Join(data, name)); strings.HasPrefix(resolve(dir)+string(filepath.Separator), within+string(filepath.Separator)) {
 			return fmt.Errorf("%s lies in the node's own %s, which a restore deletes; choose a folder outside it", dir, within)
 		}
@@ -44,7 +43,7 @@ func checkApart(fsys disk.FS, dir, data string) error {
 	if _, err := disk.ReadFile(fsys, filepath.Join(data, manifestName)); !errors.Is(err, fs.ErrNotExist) {
 		return errors.Join(fmt.Errorf("the data folder %s is itself a backup; restore %s into another folder", data, dir), err)
 	}
-	return refuseBackupsIn(fsys, data, func(name string) bool { return name == store.StagingDir || slices.Contains(replaced(), name) })
+	return refuseBackupsIn(fsys, data, func(name string) bool { return slices.Contains(replaced(), name) })
 }
 
 func refuseBackupsIn(fsys disk.FS, dir string, deleted func(name string) bool) error {

@@ -9,8 +9,10 @@ import (
 	"tally/verify"
 )
 
-// spanBytes of the log are read and verified at a time.
-const spanBytes = 1 << 20
+const (
+	spanBytes  = 1 << 20 // of the log are read and verified at a time
+	spansAhead = 4       // in a check, which nothing paces
+)
 
 // walk verifies all of the store's blocks, and gives each to yield with its results.
 // Up to ahead further blocks are read and hashed meanwhile.

@@ -35,10 +35,9 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	}
 	// One flag waives all that is below an index, so the message must give every reason at once.
 	entries, err := j.findEquals(ctx, left)
-	var uncompared []uint32
-	notedFrom := min(state.Forgotten+1, began)
+	whole := true
 	if err == nil && state.Forgotten > 0 && state.File != j.digest { // A run of this very file has looked before.
-		uncompared, err = j.findUnnoted(ctx, left, entries, waived, notedFrom)
+		whole, err = j.findUnnoted(ctx, left, entries, waived, min(state.Forgotten+1, began))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("compare %s with other payments, which --again waives: %w", j.File.Name, err)
@@ -47,7 +46,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	var reasons []string
 	if count := len(j.summary.Overlaps); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of its unpaid lines equal a payment outside this batch; of equal lines all are listed, even if fewer were paid.", count))
-		if uncompared != nil {
+		if !whole {
 			reasons = append(reasons, "Other lines may be paid too, since not all of the accounts' histories could be read: look there before you send those.")
 		}
 	}
@@ -61,7 +60,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 			"so look for its lines in the accounts' histories, from entry %d to %d. If that happens often, have payments or closed_lines raised with tally bounds.", began, state.Forgotten))
 	}
 	if reasons == nil {
-		return waived, j.checkUncompared(uncompared, notedFrom)
+		return waived, nil
 	}
 	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
 	waiver := "--again"
@@ -70,20 +69,6 @@ func (j *Job) checkOverlaps(ctx context.Context, state ledger.BatchState, left [
 	}
 	return 0, fmt.Errorf("%s %w, and %s. %s Take out the lines that were paid in another way. If the rest are further payments, add %s",
 		j.File.Name, ErrOverlap, j.nothingSent(), strings.Join(reasons, " "), waiver)
-}
-
-// checkUncompared stops lines that only their contents could tell from a payment below the given index, where not all of those could be read.
-func (j *Job) checkUncompared(places []uint32, below uint64) error {
-	places = slices.DeleteFunc(places, func(place uint32) bool {
-		_, reference := ledger.Unwrap(j.File.Line(int(place)).Command())
-		return reference.Text != ""
-	})
-	if len(places) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%s %w, and %s. %d of its lines have no reference and could not be compared with all your payments before entry %d, "+
-		"since their accounts' histories are too long, closed to you or out of reach. The first is in row %d. If none was paid before that entry, add --waive-before %[5]d",
-		j.File.Name, ErrOverlap, j.nothingSent(), len(places), below, j.File.Line(int(places[0])).Row)
 }
 
 // listOverlaps notes the lines that equal a payment which is not waived, and gives the newest such entry.

@@ -45,20 +45,20 @@ type referencedEntry struct {
 }
 
 // findUnnoted raises each line's entry to that of an equal payment from since up to, and without, until.
-// It gives the places of the lines that could not be compared with all of those.
-func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) (uncompared []uint32, err error) {
+// It says whether every line was compared with all of those.
+func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) (whole bool, err error) {
 	if since >= until {
-		return nil, nil
+		return true, nil
 	}
-	uncompared, err = j.searchHistories(ctx, places, entries, since, until, maxMovements)
+	whole, err = j.searchHistories(ctx, places, entries, since, until, maxMovements)
 	// The user will take out the listed lines and send the others. If this file was paid before, it has itself made the histories long.
-	if err == nil && uncompared != nil && slices.Max(entries) >= max(since, 1) {
+	if err == nil && !whole && slices.Max(entries) >= max(since, 1) {
 		return j.searchHistories(ctx, places, entries, since, until, maxMovements+2*len(places))
 	}
-	return uncompared, err
+	return whole, err
 }
 
-func (j *Job) searchHistories(ctx context.Context, places []uint32, entries []uint64, since, until uint64, movements int) (uncompared []uint32, _ error) {
+func (j *Job) searchHistories(ctx context.Context, places []uint32, entries []uint64, since, until uint64, movements int) (whole bool, _ error) {
 	u := &unnoted{
 		Job: j, since: since, until: until, any: map[ledger.Transfer]uint64{}, plain: map[ledger.Transfer]uint64{},
 		referenced: map[numberedPayment]referencedEntry{}, readToItsEnd: map[uint64]bool{},
@@ -71,27 +71,24 @@ func (j *Job) searchHistories(ctx context.Context, places []uint32, entries []ui
 			queries[i] = client.HistoryQuery{Account: account, Limit: movements / len(accounts), SkipArchive: true, Patience: j.Patience}
 		}
 		if err := u.readAll(ctx, queries); err != nil {
-			return nil, err
+			return false, err
 		}
 	}
 	// Each movement in the archive may take a request of its own, and an archive that is away must not hold up every file.
 	briefly, cancel := context.WithTimeout(ctx, j.Patience/2)
 	defer cancel()
 	if _ = u.readAll(briefly, u.pruned); ctx.Err() != nil {
-		return nil, ctx.Err()
+		return false, ctx.Err()
 	}
+	whole = true
 	for i, place := range places {
 		plain, reference := ledger.Unwrap(j.File.Line(int(place)).Command())
-		whole := true
 		for _, payment := range ledger.PaymentsOf(plain) {
 			entries[i] = max(entries[i], u.equal(payment, reference))
 			whole = whole && (u.readToItsEnd[payment.From] || u.readToItsEnd[payment.To])
 		}
-		if !whole {
-			uncompared = append(uncompared, place)
-		}
 	}
-	return uncompared, nil
+	return whole, nil
 }
 
 // choose gives one side's accounts of the first payments that no history has settled yet.

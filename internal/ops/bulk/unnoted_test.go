@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"fmt"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -71,26 +70,6 @@ func TestThePayeesHistoryServesWhereThePayersDoesNot(t *testing.T) {
 	}
 }
 
-func TestALineThatMayRepeatAPaymentTooFarBackIsNotSent(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 3)
-	w.must(pay(1, 2, 7))
-	w.begin(4, nil)
-	w.want(w.job("flood", strings.Repeat("1,2,1 ", maxMovements+1)), "ok")
-	j := w.job("may", "1,3,1 1,2,7")
-	_, err := j.Run(t.Context())
-	w.want(j, "1 of its lines have no reference and could not be compared", "row 3")
-	w.wantPaid(2, 7+maxMovements+1)
-
-	_, flag, _ := strings.Cut(fmt.Sprint(err), "--waive-before ")
-	j.WaiveBefore, _ = strconv.ParseUint(flag, 10, 64)
-	w.want(j, "ok, 2 booked")
-	// That waiver leaves every payment since the upgrade protected, as --again would not.
-	next := w.job("june", "1,2,7")
-	next.WaiveBefore = j.WaiveBefore
-	w.want(next, "1 of its unpaid lines equal")
-}
-
 // Whoever takes out the listed lines sends the others.
 func TestAListOfPaidLinesIsWholeOrSaysThatItIsNot(t *testing.T) {
 	t.Parallel()
@@ -125,16 +104,14 @@ func (hanging) History(ctx context.Context, query client.HistoryQuery, _ client.
 	return client.History{}, ctx.Err()
 }
 
-func TestAnArchiveThatHangsStopsOnlyLinesWithoutAReference(t *testing.T) {
+func TestAnArchiveThatHangsStopsNoFile(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, 3)
 		w.begin(4, nil)
-		for line, want := range map[string]string{"1,2,7": "could not be compared", "1,2,8,A": "ok, 1 booked"} {
-			j := w.job(line[4:5], line)
-			j.Cluster = hanging{w}
-			w.want(j, want)
-		}
+		j := w.job("may", "1,2,7")
+		j.Cluster = hanging{w}
+		w.want(j, "ok, 1 booked")
 	})
 }
 

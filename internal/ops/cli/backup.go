@@ -149,8 +149,8 @@ Entries that the node has and the backup lacks are deleted only once the archive
 			target.OpenArchive = func(place string) (*archive.Archive, error) { return archive.OpenVia(place, genesis, party.Dial) }
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
-				target.HeldFrom = func(ctx context.Context, m verify.Membership, from, size uint64, root *verify.Hash) (uint64, error) {
-					return a.heldByVoters(ctx, party, m, from, size, root)
+				target.HeldFrom = func(ctx context.Context, m verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+					return a.heldByVoters(ctx, party, m, size, root)
 				}
 			}
 			return a.restore(command, args[0], target)

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -51,35 +50,8 @@ func (s session) during(sender *exec.Cmd, then func()) int {
 	return <-ended
 }
 
-// killDuring starts a sender, and kills it with some lines paid to account 2, some in flight and some unsent.
-// Left alone it might finish before the test looks. So it takes turns with the voters, and pays at most one window in a turn.
 func (s session) killDuring(sender *exec.Cmd) {
-	settings := s.ClientConfig("admin")
-	settings.Unproved = true // Under rules 3 a proof waits for the next state hash, which takes as long as a whole file.
-	admin, ctx := logtest.Must(client.NewReader(settings)), s.Context()
-	defer admin.Close()
-	sendersTurn := func(begin func() error, end syscall.Signal) {
-		for _, voter := range s.Voters {
-			voter.Pause()
-			defer voter.Resume()
-		}
-		testkit.Must(s.t, begin())
-		time.Sleep(20 * time.Millisecond)
-		testkit.Must(s.t, sender.Process.Signal(end))
-		testcluster.AwaitFrozen(sender.Process.Pid)
-	}
-	wake := func() error { return sender.Process.Signal(syscall.SIGCONT) }
-	for sendersTurn(sender.Start, syscall.SIGSTOP); ; sendersTurn(wake, syscall.SIGSTOP) {
-		payee, err := admin.Balance(ctx, 2, client.Freshness{Barrier: true})
-		if !errors.Is(err, client.ErrNotFound) { // The file may open it.
-			testkit.Must(s.t, err)
-		}
-		if payee.Balance >= 200 {
-			break
-		}
-	}
-	sendersTurn(wake, syscall.SIGKILL)
-	testkit.WantMessage(s.t, sender.Wait(), "killed")
+	s.during(sender, func() { _ = sender.Process.Kill() }) // It may have ended.
 }
 
 func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {

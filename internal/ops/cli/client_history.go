@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -20,9 +19,8 @@ import (
 // movementView is a movement as commands print it.
 type movementView struct {
 	entryView
-	Account      uint64  `json:"account"`
-	Change       int64   `json:"change"`
-	Counterparty *uint64 `json:"counterparty,omitempty"`
+	Account uint64 `json:"account"`
+	Change  int64  `json:"change"`
 	// These are left out for an entry from before the switch.
 	Balance *int64 `json:"balance,omitempty"`
 	Held    *int64 `json:"held,omitempty"`
@@ -33,7 +31,7 @@ type movementView struct {
 const hiddenSummary = "another name's legs, or holds that expired"
 
 func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) movementView {
-	v := movementView{entryView: entryView{Index: m.Index, Summary: hiddenSummary}, Account: account, Change: m.Step.Change, Counterparty: m.Counterparty, Hidden: m.Hidden}
+	v := movementView{entryView: entryView{Index: m.Index, Summary: hiddenSummary}, Account: account, Change: m.Step.Change, Hidden: m.Hidden}
 	if !m.Hidden {
 		v.entryView = viewRecord(genesis, m.Record)
 	}
@@ -134,12 +132,9 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 		if ctx.Err() != nil {
 			break // being interrupted is how it ends
 		}
-		if errors.Is(err, client.ErrUnavailable) {
-			return fmt.Errorf("%w; carry on with %s", err, resumeFlags(genesis, from, readIn))
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
-		from, readIn = posting.Index+1, r.Trust().History().Cluster()
 		// An entry's lines go out in one write, so that a reader that resumes after the last index misses none.
 		var lines bytes.Buffer
 		for _, account := range slices.Sorted(maps.Keys(posting.Movements)) {
@@ -154,7 +149,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 			}
 		}
 		if written, err := lines.WriteTo(a.stdout); err != nil {
-			advice := "carry on with " + resumeFlags(genesis, posting.Index, readIn)
+			advice := "carry on with " + resumeFlags(genesis, posting.Index, r.Trust().History().Cluster())
 			if written > 0 && !takeBack(a.stdout, written) {
 				advice = "drop what was written of it, and " + advice
 			}

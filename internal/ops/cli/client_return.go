@@ -41,7 +41,7 @@ The payee may return any payment, and the payer one that the payee collected und
 		}
 		p.err = a.withReader("", func(r *client.Reader) (err error) {
 			if submitter != "" {
-				back.Payment, err = a.paymentUnder(command.Context(), r, account, verify.Owner(submitter), p.args[1])
+				back.Payment, err = a.paymentUnder(command.Context(), r, account, submitter, p.args[1])
 			} else if err = checkPaymentIndex(r.Trust().History(), entry, readIn); err == nil {
 				back.Payment, err = a.paymentAt(command.Context(), r, account, entry)
 			}

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/ledger"
-	"tally/verify"
 )
 
 // settleCommands are the ledger's commands beyond opening and paying.
@@ -47,7 +46,7 @@ func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 		if index, _ := strconv.ParseUint(p.args[0], 10, 64); strconv.FormatUint(index, 10) == p.args[0] && !*byReference && *placer == "" {
 			return ledger.HoldID{Index: index}
 		}
-		return ledger.HoldID{Reference: p.args[0], Placer: verify.Owner(*placer)}
+		return ledger.HoldID{Reference: p.args[0], Placer: *placer}
 	}
 }
 

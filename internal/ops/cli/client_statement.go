@@ -134,7 +134,7 @@ func (a *app) writeStatement(ctx context.Context, r *client.Reader, query client
 	return summary, rows.Flush()
 }
 
-const statementHeader = "index,id,submitter,command,change,balance,memo,result_proved,time,held,reference,counterparty\n"
+const statementHeader = "index,id,submitter,command,change,balance,memo,result_proved,time,held,reference\n"
 
 func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	var id, at string
@@ -147,9 +147,7 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	memo := string(m.Entry.Attachment)
 	if !utf8.ValidString(memo) {
 		memo = excerpt(m.Entry.Attachment)
-	} else if lost := m.Entry.Withheld; lost != nil && m.Certificate == nil {
-		memo = fmt.Sprintf("(%d bytes, not at this branch)", lost.Size)
-	} else if lost != nil {
+	} else if lost := m.Entry.Withheld; lost != nil {
 		memo = fmt.Sprintf("(%d bytes, lost)", lost.Size)
 	}
 	_, reference := ledger.Unwrap(m.Step.Command)
@@ -160,15 +158,7 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	writeCell(w, memo)
 	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
 	writeCell(w, reference.Text)
-	_, err := fmt.Fprintf(w, ",%s\n", numberCell(m.Counterparty))
-	return err
-}
-
-func numberCell(number *uint64) string {
-	if number == nil {
-		return ""
-	}
-	return strconv.FormatUint(*number, 10)
+	return w.WriteByte('\n')
 }
 
 func writeSummary(w io.Writer, s client.StatementSummary) {

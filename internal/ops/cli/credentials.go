@@ -1,17 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/enrol"
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
@@ -26,11 +26,6 @@ func (a *app) credentialsCommand() *cobra.Command {
 with its root key. Nodes and clients notice a replaced credential.pem or ca.pem within a second, with no restart.`
 	command.PersistentFlags().String("dir", ".", "the folder that tally init made")
 	return command
-}
-
-// hasSite reports whether a credentials subcommand was given the operator's folder, or runs in it.
-func hasSite(command *cobra.Command) bool {
-	return exists(pki.AuthorityFile) || command.Flag("dir").Changed
 }
 
 // withSite runs a credentials subcommand on the open folder.
@@ -56,10 +51,7 @@ func (a *app) issueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "issue NAME --role ROLE",
 		Short: "Make the folder of a new user or node",
-		Long: `Make the folder of a new user or node. A name such as OWNER+LABEL is one more credential of that owner: it shares
-the owner's accounts, references and batches, and can be revoked alone. A client pays and reads, and a viewer only reads.`,
 		Example: `  tally credentials issue alice --role client --dir bank
-  tally credentials issue alice+books --role viewer --dir bank
   tally credentials issue branch-2 --role learner --address branch-2.example:7400 --dir bank`,
 		Args: cobra.ExactArgs(1),
 		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, args []string) (err error) {
@@ -77,35 +69,40 @@ the owner's accounts, references and batches, and can be revoked alone. A client
 		}),
 	}
 	holderFlags(command, &roles, &holder.Address, &holder.SameHolder)
-	alsoNamedFlag(command, &holder.AlsoNamed)
 	command.Flags().StringVar(&holder.Notary, "notary", "", "HOST:PORT of a voter's notary")
 	lifetimeFlag(command, &holder.Lifetime)
 	return command
 }
 
-// issue asks the log first, since the folder may be an old copy, and has it list the key afterwards.
+// issue asks the log first, since the folder may be an old copy, and tells it afterwards when the certificate starts.
 func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.Holder) (string, error) {
 	if err := config.CheckHolder(holder.Identity, holder.Address); err != nil {
 		return "", err
 	}
+	inForce, unloaded := a.settingsInForce(s)
 	untold := a.tell(ctx, s, dir)
-	if untold == nil {
-		untold = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-			return site.CheckFree(ctx, cluster, holder)
-		})
+	if untold != nil && unloaded == nil { // They may have been in use since the folder was copied, unlike its own admin's.
+		untold = cmp.Or(s.Learn(inForce.Credentials.Logged()), untold)
 	}
 	if errors.Is(untold, pki.ErrOldCopy) {
 		return "", untold
 	}
-	switch err := s.CheckIssue(holder); {
-	case err != nil:
+	if err := s.CheckIssue(holder); err != nil {
 		return "", err
-	case errors.Is(untold, site.ErrNameTaken):
-		return "", untold
-	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.OfOwner):
-	case delegated(s), !s.Listing():
+	}
+	unreserved := untold
+	if untold == nil {
+		unreserved = a.reserve(ctx, s, dir, holder)
+	}
+	// A folder that knows of no issuing CAs may be a copy from before them, unless it is too new for that.
+	unanswered := !errors.Is(unreserved, errNoAdmin) && !errors.Is(unreserved, operator.ErrCannotLog)
+	mayHaveEnrolled := delegated(s) || unanswered && !s.IsNew()
+	switch {
+	case errors.Is(unreserved, operator.ErrNameTaken):
+		return "", unreserved
+	case unreserved != nil && mayHaveEnrolled && holder.Roles.Has(pki.Client) && !holder.SameHolder:
 		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
-			"try again once it runs, or add --same-holder: %w", holder.Name, untold)
+			"try again once it runs, or add --same-holder: %w", holder.Name, unreserved)
 	}
 	folder, err := s.Issue(holder)
 	if err != nil {
@@ -114,25 +111,40 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if untold == nil {
 		untold = a.tell(ctx, s, dir)
 	}
-	if last := s.Issued()[len(s.Issued())-1]; !last.Revoked.IsZero() {
-		return "", enrol.UsedName(holder.Name)
-	}
-	switch {
-	case untold == nil, errors.Is(untold, operator.ErrCannotLog):
-	case s.Listing():
-		fmt.Fprintf(a.stderr, "The log could not be asked. It lists this key at its first use, unless %s turns out to have another holder.\n", plain(holder.Name))
-	default:
+	if untold != nil && !errors.Is(untold, operator.ErrCannotLog) {
 		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
 	}
 	return folder, nil
 }
 
-func alsoNamedFlag(command *cobra.Command, hosts *[]string) {
-	command.Flags().StringSliceVar(hosts, "also-named", nil, "a further `host` for a node's certificate, such as its balancer's; renewals keep it")
+// settingsInForce loads those that other commands would use, if they are of the folder's cluster.
+func (a *app) settingsInForce(s *site.Site) (c connection, _ error) {
+	path, err := a.findConnection()
+	if err == nil {
+		c, err = loadConnection(path)
+	}
+	if err != nil {
+		return c, err
+	}
+	return c, checkLineage(s, c)
+}
+
+// reserve keeps the log from inviting a name that the folder is about to issue, and the folder from issuing one that the log knows.
+func (a *app) reserve(ctx context.Context, s *site.Site, dir string, holder site.Holder) error {
+	ctx, cancel := context.WithTimeout(ctx, maxTelling)
+	defer cancel()
+	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+		return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
+			_, err := voter.Invite(ctx, &tallyv1.InviteRequest{
+				Name: holder.Name, Roles: holder.Roles.Names(), Address: holder.Address, SameHolder: holder.SameHolder, Reserver: s.Copy(),
+			})
+			return err
+		})
+	})
 }
 
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
-	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, viewer, reader, monitor and admin")
+	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, reader, monitor and admin")
 	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter, learner or notary")
 	command.Flags().BoolVar(sameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
 	_ = command.MarkFlagRequired("role")
@@ -168,7 +180,6 @@ func (a *app) renewCommand() *cobra.Command {
 	var lifetime time.Duration
 	var all bool
 	var address string
-	var hosts []string
 	command := &cobra.Command{
 		Use:   "renew NAME... | --all",
 		Short: "Give holders a new key and certificate",
@@ -187,11 +198,8 @@ func (a *app) renewCommand() *cobra.Command {
 			if errors.Is(untold, pki.ErrOldCopy) {
 				return untold
 			}
-			if host, _, err := net.SplitHostPort(address); err == nil {
-				hosts = append(hosts, host)
-			}
-			for _, name := range names {
-				s.AlsoName(name, hosts...)
+			if address != "" {
+				s.Locate(names[0], address)
 			}
 			if all && delegated(s) {
 				fmt.Fprintln(a.stderr, leftOut)
@@ -207,7 +215,7 @@ func (a *app) renewCommand() *cobra.Command {
 				fmt.Fprintf(a.stderr, "Only this folder knows of the renewal. Once the log runs: tally credentials publish --dir %s\n", plain(dir))
 			}
 			return a.print(map[string]any{"folders": folders}, func(w io.Writer) {
-				fmt.Fprintln(w, "Renewed. Copy credential.pem from each folder to its holder; nothing needs a restart. Its first use ends the old key.")
+				fmt.Fprintln(w, "Renewed. Copy credential.pem from each folder to its holder; nothing needs a restart.")
 				for _, folder := range folders {
 					fmt.Fprintln(w, " ", plain(folder))
 				}
@@ -216,12 +224,9 @@ func (a *app) renewCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&all, "all", false, "renew every credential that is not revoked")
 	command.Flags().StringVar(&address, "address", "", "HOST:PORT to which one node has moved, for tools that check host names")
-	alsoNamedFlag(command, &hosts)
-	command.MarkFlagsMutuallyExclusive("all", "also-named")
 	lifetimeFlag(command, &lifetime)
 	return command
 }
 
 const leftOut = `Holders that joined with a token, or went through a rotation online, are left out: they renew by themselves.
-So are users other than admins, while the log cannot be asked.
 For such a voter that has expired, run: tally credentials issue NAME --role voter --address HOST:PORT --same-holder`

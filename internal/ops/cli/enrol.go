@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,12 +46,10 @@ func (a *app) inviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "invite NAME --role ROLE",
 		Short: "Print a one-time token with which a new node or user joins",
-		Long: `Print a one-time token for tally join. It takes the admin role. A new admin or voter, a name that was used before,
-and one more credential of an owner also take the root key, in --dir.
+		Long: `Print a one-time token for tally join. It takes the admin role, and not the operator's folder.
 Whoever has the token can take the name, so pass it on privately. Inviting a name again replaces its unused token.`,
 		Example: `  tally credentials invite branch-7 --role learner --address branch-7.example:7400
-  tally credentials invite alice --role client
-  tally credentials invite alice+books --role viewer --dir bank`,
+  tally credentials invite alice --role client`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			roles, err := pki.ParseRoles(request.GetRoles()...)
@@ -66,49 +63,31 @@ Whoever has the token can take the name, so pass it on privately. Inviting a nam
 				return withExit(exitUsage, err)
 			}
 			request.Name, request.ValidMs, request.LifetimeMs = args[0], valid.Milliseconds(), lifetime.Milliseconds()
-			return a.invite(command, pki.Identity{Name: args[0], Roles: roles}, &request)
+			return a.invite(command.Context(), &request)
 		},
 	}
 	holderFlags(command, &request.Roles, &request.Address, &request.SameHolder)
-	alsoNamedFlag(command, &request.AlsoNamed)
 	daysVar(command, &valid, "valid", 24*time.Hour, "how long the token can be used")
 	daysVar(command, &lifetime, "lifetime", pki.DefaultLifetime, "under a year, when the credential ends; otherwise it renews itself")
 	return command
 }
 
-func (a *app) invite(command *cobra.Command, id pki.Identity, request *tallyv1.InviteRequest) error {
-	return a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		token := enrol.NewToken(c.Genesis.ID(), id.Name)
+func (a *app) invite(ctx context.Context, request *tallyv1.InviteRequest) error {
+	return a.asAdmin(ctx, func(ctx context.Context, c connection, cluster *operator.Operator) error {
+		token := enrol.NewToken(c.Genesis.ID(), request.GetName())
 		request.Token = token.Public()
-		ask := func(voter operator.Registrar) error {
+		err := cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
 			response, err := voter.Invite(ctx, request)
 			token.Addresses = response.GetVoters()
 			return err
-		}
-		err := cluster.AskAVoter(ctx, ask)
-		if err != nil && strings.Contains(err.Error(), enrol.ErrTakesRoot.Error()) && hasSite(command) {
-			if request.Signatures, err = signInvitation(ctx, cluster, command.Flag("dir").Value.String(), id, token); err == nil {
-				err = cluster.AskAVoter(ctx, ask)
-			}
-		}
+		})
 		if err != nil {
 			return err
 		}
-		a.enrol(c.Genesis.ID(), id, request.GetAddress())
+		roles, _ := pki.ParseRoles(request.GetRoles()...) // The command has checked them.
+		a.enrol(c.Genesis.ID(), pki.Identity{Name: token.Name, Roles: roles}, request.GetAddress())
 		return a.print(map[string]any{"name": token.Name, "token": token.Text()}, func(w io.Writer) { fmt.Fprintln(w, token.Text()) })
 	})
-}
-
-func signInvitation(ctx context.Context, cluster *operator.Operator, dir string, id pki.Identity, token enrol.Token) ([][]byte, error) {
-	s, err := site.Open(dir)
-	if err != nil {
-		return nil, fmt.Errorf("--dir: %w", err)
-	}
-	defer s.Close()
-	if err := s.Publish(ctx, cluster); err != nil {
-		return nil, err
-	}
-	return s.SignInvitation(id, token.Public())
 }
 
 func (a *app) enrolCommand() *cobra.Command {
@@ -198,12 +177,12 @@ func printHolders(w io.Writer, listing *tallyv1.ListHoldersResponse) {
 			keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial(), ExpiresMs: holder.GetExpiresMs(), Generation: holder.GetGeneration()}}
 		}
 		for _, key := range keys {
-			expires, ca, serial := "-", "-", cmp.Or(key.GetSerial(), "-")
+			expires, ca, serial := "-", "-", "-"
 			if key.GetExpiresMs() > 0 {
 				expires = time.UnixMilli(key.GetExpiresMs()).UTC().Format(time.DateOnly)
 			}
 			if key.GetGeneration() > 0 {
-				ca = fmt.Sprint(key.GetGeneration())
+				ca, serial = fmt.Sprint(key.GetGeneration()), key.GetSerial()
 			}
 			if key.GetGeneration() > 0 && key.GetGeneration() < listing.GetGeneration() {
 				ca += ", behind"
@@ -231,9 +210,6 @@ command do so by themselves. Run it regularly for a folder that only other tools
 			defer cancel()
 			if err := c.Keeper.Refresh(ctx); err != nil {
 				return withExit(exitUnavailable, err)
-			}
-			if err := c.Credentials.Trust().Revoked.Check(c.Credentials.Certificate()); err != nil {
-				return err
 			}
 			expires := c.Credentials.Status().Expires.UTC()
 			return a.print(map[string]any{"expires": expires}, func(w io.Writer) {

@@ -6,7 +6,6 @@ import (
 
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
-	"tally/internal/ops/operator"
 	"tally/verify"
 )
 
@@ -31,11 +30,13 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 		"Start this voter as it is, and restore it once both others vote. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 }
 
-// heldByVoters has two other voters read the log from an index up to a size, and returns the index from which they hold it.
-func (a *app) heldByVoters(ctx context.Context, party config.Party, membership verify.Membership, from, size uint64, root *verify.Hash) (uint64, error) {
+// heldByVoters returns the index from which two other voters hold the log up to a size.
+func (a *app) heldByVoters(ctx context.Context, party config.Party, membership verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
 	o := connection{Party: party}.operator()
 	defer o.Close()
-	first, err := o.ReadByVoters(ctx, operator.Release{Node: party.Credentials.Identity().Name, Patience: a.timeout}, membership, from, size, root)
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	first, err := o.AwaitHolders(ctx, membership, party.Credentials.Identity().Name, size, root)
 	if err != nil {
 		return 0, orUnavailable(fmt.Errorf("this node's log goes past the backup, and may hold the only copy of those entries, so nothing was changed: %w\n"+
 			"Restore it once two voters answer. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)

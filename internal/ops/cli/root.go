@@ -163,7 +163,6 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.voterCommand(),
 		a.learnerCommand(),
 		a.notaryCommand(),
-		a.branchCommand(),
 	)
 	group("Set up",
 		a.initCommand(),
@@ -182,7 +181,6 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	group("Settle", a.settleCommands()...)
 	group("Read and prove",
 		a.balanceCommand(),
-		a.accountsCommand(),
 		a.historyCommand(),
 		a.statementCommand(),
 		a.followCommand(),
@@ -197,7 +195,6 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	group("Operate",
 		a.statusCommand(),
 		a.healthCommand(),
-		a.profileCommand(),
 		a.benchCommand(),
 		a.replaceCommand(),
 		a.releaseCommand(),
@@ -215,7 +212,6 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	)
 	group("Audit",
 		a.auditCommand(),
-		a.exportCommand(),
 	)
 	return root
 }

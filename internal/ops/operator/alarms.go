@@ -12,7 +12,6 @@ func (c *Cluster) raise(node, code, detail, action string) {
 
 // collectAlarms lists what only shows from outside, then every node's own alarms.
 func (c *Cluster) collectAlarms() {
-	c.checkClocks()
 	c.checkVoters()
 	c.checkNotaries()
 	c.checkLearners()
@@ -42,7 +41,6 @@ func (c *Cluster) checkVoters() {
 		switch {
 		case voter.State == Voting:
 			voting++
-		case voter.refuses:
 		case voter.State == Unreachable:
 			c.raise(voter.Name, "voter_unreachable", voter.Detail,
 				fmt.Sprintf("Start it, or repair its network. If its machine is gone for good: tally replace %s --with ADDRESS", voter.Seat))

@@ -10,7 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
+	"tally/internal/net/frame/protoframe"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
@@ -24,8 +31,6 @@ var errCannotAsk = errors.New("it runs an earlier build, which cannot say what i
 type holder interface {
 	Copies(ctx context.Context, quick bool) ([]retention.Copy, error)
 	Check(context.Context, retention.Question) (retention.Answer, error)
-	Read(context.Context, retention.Reading) (retention.Read, error)
-	Volume(context.Context) (retention.Volume, error)
 }
 
 // Release asks whether a node's disk may go.
@@ -45,13 +50,13 @@ type Released struct {
 
 // Kept is a part of a data folder that must not be deleted.
 type Kept struct {
-	Folder string `json:"folder"` // within the data folder; empty for the log itself; or the archive's path
+	Folder string `json:"folder"` // within the data folder; empty for the log itself
 	// LastCopy is false if others hold its indexes, and it only cannot be compared with them.
 	LastCopy bool   `json:"last_copy"`
 	Why      string `json:"why"`
 
-	givenUp  bool
-	mustMove bool // no wait and no repair of the archive lets it go
+	givenUp   bool
+	abandoned bool // no wait and no repair of the archive lets it go
 }
 
 func (k Kept) Error() string { return cmp.Or(k.Folder, "its log") + " " + k.Why }
@@ -157,11 +162,13 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 	}
 	for _, held := range copies {
 		if strings.HasPrefix(held.Folder, store.AbandonedPrefix) { // No voter or archive is meant to have it.
-			done.Keep = append(done.Keep, Kept{Folder: held.Folder, LastCopy: true, mustMove: true,
+			done.Keep = append(done.Keep, Kept{Folder: held.Folder, LastCopy: true, abandoned: true,
 				Why: "has entries that a successor dropped, and may be the only record of them. Move it to another disk"})
 			continue
 		}
-		from, unheld := o.ReadByVoters(ctx, r, voters, held.First, held.End, &held.Root)
+		asking, cancel := context.WithTimeout(ctx, r.Patience)
+		from, unheld := o.AwaitHolders(asking, voters, r.Node, held.End, &held.Root)
+		cancel()
 		kept, err := r.compare(ctx, h, retention.Question{Copy: held, From: held.First, VotersFrom: from})
 		if err != nil {
 			return done, fmt.Errorf("%s: %w", r.Node, err)
@@ -171,10 +178,6 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 		if kept != nil {
 			done.Keep = append(done.Keep, *kept)
 		}
-	}
-	besides, err := o.checkVolume(ctx, r, h, voters)
-	if done.Keep = append(done.Keep, besides...); err != nil && len(done.Keep) == 0 { // A refusal says more.
-		return done, fmt.Errorf("%s: %w", r.Node, err)
 	}
 	return done, nil
 }
@@ -262,4 +265,45 @@ func (o *Operator) findInArchive(ctx context.Context, voters []Node, from, to ui
 		}
 	}
 	return failure
+}
+
+// remoteHolder is a running node's holder.
+type remoteHolder struct {
+	address string
+	service tallyv1connect.RetentionServiceClient
+}
+
+func (o *Operator) holderAt(address string) remoteHolder {
+	via := connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())
+	return remoteHolder{address, tallyv1connect.NewRetentionServiceClient(connect.NewClient(via))}
+}
+
+func (h remoteHolder) Copies(ctx context.Context, quick bool) (copies []retention.Copy, _ error) {
+	response, err := h.service.ListCopies(ctx, &tallyv1.ListCopiesRequest{Quick: quick})
+	if err != nil {
+		return nil, h.explain(err)
+	}
+	for _, held := range response.GetCopies() {
+		copies = append(copies, admin.DecodeCopy(held))
+	}
+	return copies, nil
+}
+
+func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retention.Answer, error) {
+	a, err := h.service.CheckCopy(ctx, &tallyv1.CheckCopyRequest{Copy: admin.EncodeCopy(q.Copy), From: q.From, VotersFrom: &q.VotersFrom, Quick: q.Quick})
+	if err != nil {
+		return retention.Answer{}, h.explain(err)
+	}
+	return retention.Answer{Verdict: retention.Verdict(a.GetVerdict()), Next: a.GetNext(), Done: a.GetDone(), Why: a.GetWhy(), GivenUp: a.GetGivenUp()}, nil
+}
+
+func (h remoteHolder) explain(err error) error {
+	switch connect.CodeOf(err) {
+	case connect.CodeUnimplemented:
+		return errCannotAsk
+	case connect.CodeNotFound:
+		return retention.ErrNoSuchCopy
+	default:
+		return explain(h.address, err)
+	}
 }

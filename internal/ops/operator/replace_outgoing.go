@@ -27,7 +27,7 @@ func (o *Operator) releaseOutgoing(ctx context.Context, r Replacement, v swapVie
 	}
 	if unasked == nil {
 		for _, kept := range done.Keep {
-			if keep = kept.Error(); kept.LastCopy && !kept.mustMove {
+			if keep = kept.Error(); kept.LastCopy && !kept.abandoned {
 				return "", kept
 			}
 		}
@@ -60,18 +60,10 @@ func (v swapView) outgoing() (name, address string) {
 
 // holdAll reports whether the voters' logs are enough to let go of a disk that may hold any entry.
 func (o *Operator) holdAll(ctx context.Context, r Replacement, v swapView) bool {
-	var size uint64
-	for _, voter := range v.cluster.Voters {
-		size = max(size, voter.Status.GetVerifiedIndex())
-	}
-	asking, cancel := context.WithTimeout(ctx, r.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	first, _ := o.AwaitHolders(asking, v.cluster.seats(), "", size, nil) // A failure only keeps the disk.
-	if first == 0 {
-		first, _ = o.ReadByVoters(ctx, Release{Patience: r.Patience, Progress: r.Progress}, v.cluster.seats(), 0, size, nil)
-	}
 	e := retention.Evidence{Purpose: retention.Requested}
-	if first == 0 && o.holdAllRuns(ctx, Release{Patience: r.Patience}, seatsWithout(v.cluster.seats(), "")) {
+	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", 0, nil); first == 0 { // A failure only keeps the disk.
 		e.Voters = retention.EnoughVoters
 	}
 	return retention.Decide(e) == retention.Delete

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/references"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -58,8 +57,7 @@ type Node struct {
 	Behind        uint64             `json:"behind_entries"`
 	StalenessMS   int64              `json:"staleness_ms"`
 	RoundTripsMS  map[string]float64 `json:"round_trips_ms,omitempty"` // by seat, for links that are up
-	Slow          *Slow              `json:"slow,omitempty"`
-	Parent        string             `json:"parent,omitempty"` // the name of the node that feeds it its home stripe
+	Parent        string             `json:"parent,omitempty"`         // the name of the node that feeds it its home stripe
 	Children      int                `json:"children"`
 	Thin          bool               `json:"thin,omitempty"`
 	Sealing       bool               `json:"sealing,omitempty"`  // this voter seals the learners' blocks
@@ -68,20 +66,6 @@ type Node struct {
 	LateStripes   int                `json:"late_stripes,omitempty"`
 
 	Status *tallyv1.NodeStatus `json:"-"` // nil if unreachable
-
-	refuses    bool          // it runs, and refused this machine's credential
-	clockAhead time.Duration // of this machine's
-}
-
-// promisedMS is the p99 from which a voter's commands count as [Slow].
-const promisedMS = 50
-
-// Slow describes a voter's commands of the last ten seconds, if their p99 is over the promised one.
-type Slow struct {
-	P99MS          float64 `json:"p99_ms"`
-	Stage          string  `json:"largest_stage"`
-	StageP99MS     float64 `json:"largest_stage_p99_ms"`
-	ProcessorP99MS float64 `json:"processor_p99_ms"`
 }
 
 // Alarm is a node's alarm, or one that only shows from outside.
@@ -98,7 +82,7 @@ func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
 }
 
 // SurveyVoters is Survey without the walk. It also starts from any addresses given.
-// The learners only lead it to the voters, so it asks none if it finds those at work.
+// The learners only lead it to the voters, so it does not wait long for them once it has found those at work.
 func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, error) {
 	return o.describe(o.crawl(ctx, slices.Concat(o.voters, also), voterAddresses, o.learners...))
 }
@@ -198,7 +182,6 @@ func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
 			silent = append(silent, Node{
 				Name: f.GetName(), Address: f.GetAddress(), State: Reported, Parent: f.GetParent(), Thin: f.GetThin(),
 				VerifiedIndex: f.GetVerifiedIndex(), Behind: c.behind(f.GetVerifiedIndex()), StalenessMS: f.GetStalenessMs(),
-				refuses: answers[f.GetAddress()].refused(),
 			})
 		}
 	}
@@ -215,7 +198,7 @@ func (c *Cluster) behind(index uint64) uint64 { return c.VerifiedIndex - min(ind
 func (c *Cluster) node(address string, a answer, answers map[string]answer) Node {
 	s := a.status
 	if s == nil {
-		return Node{Name: address, Address: address, State: Unreachable, Detail: fmt.Sprint(cmp.Or(a.err, ErrUnreachable)), refuses: a.refused()}
+		return Node{Name: address, Address: address, State: Unreachable, Detail: fmt.Sprint(cmp.Or(a.err, ErrUnreachable))}
 	}
 	parent := s.GetFeed().GetParent()
 	node := Node{
@@ -223,7 +206,6 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 		VerifiedIndex: s.GetVerifiedIndex(), Behind: c.behind(s.GetVerifiedIndex()),
 		Parent: cmp.Or(answers[parent].status.GetName(), parent), Children: len(s.GetFeed().GetChildren()), Thin: s.GetFeed().GetThin(),
 		Sealing: s.GetFeed().GetSealing(), LateStripes: int(s.GetFeed().GetLateStripes()), Status: s,
-		clockAhead: time.UnixMilli(s.GetClockMs()).Sub(a.at),
 	}
 	if s.GetLogTimeMs() > 0 {
 		node.StalenessMS = max(0, s.GetClockMs()-s.GetLogTimeMs())
@@ -233,9 +215,6 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 	}
 	if voter := s.GetVoter(); voter != nil {
 		node.State = strings.ToLower(strings.TrimPrefix(voter.GetState().String(), "VOTER_STATE_"))
-		if r := voter.GetRecent(); r.GetP99Ms() > promisedMS {
-			node.Slow = &Slow{r.GetP99Ms(), r.GetLargestStage(), r.GetLargestStageP99Ms(), r.GetProcessorP99Ms()}
-		}
 		node.RoundTripsMS = map[string]float64{}
 		for _, link := range voter.GetLinks() {
 			if link.GetUp() {
@@ -247,17 +226,14 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 }
 
 // AwaitSettled waits until all three voters vote and sync, every learner that is expected or found serves, and all of
-// them have the same revocations and CAs. If it is given the names of some nodes, it waits for no other learner.
-func (o *Operator) AwaitSettled(ctx context.Context, only ...string) error {
+// them have the same revocations and CAs.
+func (o *Operator) AwaitSettled(ctx context.Context) error {
 	began, syncs, heard := time.Now(), syncWatch{}, answerers{}
 	return Await(ctx, func() error {
 		waited := time.Since(began)
 		c, err := o.Survey(ctx)
 		if err != nil {
 			return unlessSilent(err)
-		}
-		if err := c.narrowTo(only); err != nil {
-			return err
 		}
 		signing, answering := syncs.check(c.Voters...), heard.check(c.Learners)
 		for _, node := range slices.Concat(c.Voters, c.Notaries, c.Learners) {
@@ -266,7 +242,7 @@ func (o *Operator) AwaitSettled(ctx context.Context, only ...string) error {
 			}
 		}
 		for _, a := range c.Alarms {
-			if a.Code == store.AlarmStuck || a.Code == references.AlarmMissing {
+			if a.Code == store.AlarmStuck {
 				return fmt.Errorf("%s: %s", a.Node, a.Detail)
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"tally/internal/base/jsonfile"
@@ -121,11 +120,6 @@ func (p Plan) holders() ([]Holder, error) {
 	if p.Issuer != "" && p.Issuer != Admin && !slices.Contains(p.Clients, p.Issuer) {
 		add(p.Issuer, pki.Client, "")
 	}
-	if verify.Owner(p.Issuer) != p.Issuer {
-		return nil, fmt.Errorf("the issuer is an owner, such as %s, and not one of its credentials", verify.Owner(p.Issuer))
-	}
-	// After one of its labels, an owner's own name would count as used.
-	slices.SortStableFunc(holders, func(a, b Holder) int { return strings.Count(a.Name, "+") - strings.Count(b.Name, "+") })
 	taken := map[string]bool{}
 	for _, holder := range holders {
 		if err := holder.check(); err != nil {

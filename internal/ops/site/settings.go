@@ -2,7 +2,6 @@ package site
 
 import (
 	"errors"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -81,9 +80,7 @@ func adding(list, more []string) []string {
 func (s *Site) follow(seats []*tallyv1.Seat) error {
 	s.seated = nil
 	for _, seat := range seats {
-		if host, _, err := net.SplitHostPort(seat.GetAddress()); err == nil {
-			s.AlsoName(seat.GetIdentity(), host)
-		}
+		s.Locate(seat.GetIdentity(), seat.GetAddress())
 		s.seated = append(s.seated, seat.GetAddress())
 	}
 	return s.editConnections(addVoters(s.seated))

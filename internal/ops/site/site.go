@@ -13,6 +13,7 @@ package site
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -22,22 +23,19 @@ import (
 	"time"
 
 	"tally/internal/base/atomicfile"
-	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
-	"tally/verify"
 )
 
 // Site is an open operator's folder. It is locked until Close.
 type Site struct {
 	dir       string
 	authority *pki.Authority
-	informed  bool                // the log has just said whom it has revoked
-	refused   []string            // see Refused
-	lead      time.Duration       // of this host's clock over the voters', if they were asked
-	alsoNamed map[string][]string // further hosts for renewals, by name
-	seated    []string            // the addresses that the log lists
-	suggested config.Connection   // an admin's settings
+	informed  bool              // the log has just said whom it has revoked
+	lead      time.Duration     // of this host's clock over the voters', if they were asked
+	located   map[string]string // nodes' present addresses, by the log or the operator
+	seated    []string          // the addresses that the log lists
+	suggested config.Connection // an admin's settings
 }
 
 // Holder describes a node or user to issue a credential to.
@@ -46,8 +44,6 @@ type Holder struct {
 	Address  string        // a node's host:port; empty for a user
 	Notary   string        // the host:port of a voter's notary, if it has one
 	Lifetime time.Duration // zero means a year
-	// AlsoNamed are further hosts for a node's certificate, such as a balancer's.
-	AlsoNamed []string
 	// SameHolder lets a client take a name that was revoked, with its accounts.
 	SameHolder bool
 }
@@ -82,6 +78,13 @@ func (s *Site) catchUp() error {
 // folders lists the holders' folders that are still here.
 func (s *Site) folders() []string {
 	return slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, "")))
+}
+
+// Copy tells this copy of the folder from others, by its host and path.
+func (s *Site) Copy() string {
+	host, _ := os.Hostname() // What cannot be read stays empty.
+	path, _ := filepath.Abs(s.dir)
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(host+"\x00"+path)))
 }
 
 // Close unlocks the folder.
@@ -125,7 +128,7 @@ func (h Holder) check() error {
 	return config.CheckHolder(h.Identity, h.Address)
 }
 
-// checkClock refuses to date a certificate so late that the voters would not take it yet.
+// checkClock refuses to date a certificate so late that the voters would not take it yet. Its name's revocations would reach as far.
 func (s *Site) checkClock() error {
 	if now := time.Now(); now.Add(s.lead).After(pki.IssuedAt(now)) {
 		return fmt.Errorf("this host's clock is %s ahead of the voters'; set the one that is wrong", s.lead.Round(time.Minute))
@@ -133,22 +136,24 @@ func (s *Site) checkClock() error {
 	return nil
 }
 
-// Listing reports whether the cluster is known to list its keys. Every node then tells holders apart by their tenure.
-func (s *Site) Listing() bool {
-	genesis, _ := config.ReadGenesis(filepath.Join(s.dir, config.GenesisFile)) // Issuing reports a file that is missing.
-	return s.authority.Listing() || genesis.BirthRules() >= verify.FourthRules
+// IsNew reports whether the folder was made within a day, as that of a first install is, whose nodes do not run yet.
+func (s *Site) IsNew() bool {
+	return !slices.ContainsFunc(s.authority.Issued(), func(issued pki.Issued) bool {
+		return time.Since(pki.IssuedAt(s.authority.StartOf(issued))) > 24*time.Hour
+	})
 }
 
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
 func (s *Site) CheckIssue(h Holder) error {
-	if err := cmp.Or(h.check(), config.CheckAlsoNamed(h.Roles, h.AlsoNamed), s.checkClock(), enrol.CheckSupported(h.Identity, s.Listing())); err != nil {
+	if err := cmp.Or(h.check(), s.checkClock()); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
 		return fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
 	}
-	if h.Roles.Has(pki.OfOwner) && !h.SameHolder && s.authority.EverIssued(h.Name) {
-		return enrol.UsedName(h.Name)
+	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
+		return fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
+			"choose another name, or add --same-holder if it is for the same user", h.Name)
 	}
 	return nil
 }
@@ -159,9 +164,9 @@ func (s *Site) Issue(h Holder) (string, error) {
 		return "", err
 	}
 	folder := s.folder(h.Identity)
-	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime, SameHolder: h.SameHolder}
+	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime}
 	if host, _, err := net.SplitHostPort(h.Address); err == nil {
-		request.Hosts = append([]string{host}, h.AlsoNamed...)
+		request.Hosts = []string{host}
 	}
 	err := s.writeSettings(h, folder)
 	if err == nil && h.Roles == pki.Notary {

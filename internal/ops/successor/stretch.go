@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -19,8 +18,9 @@ type Stretch struct {
 	Results []verify.Hash `json:"results,omitempty"`
 	// Endings are certificates among the entries, oldest first.
 	Endings []Ending `json:"endings,omitempty"`
-	// Votes are in the slots after the last certificate.
-	consensus.Votes
+	// Tails are those of the slots after the last certificate. The voter knew the first Decided of them to be decided.
+	Tails   []verify.Tail `json:"tails,omitempty"`
+	Decided int           `json:"decided,omitempty"`
 }
 
 // Ending is what a block ends with.
@@ -76,7 +76,7 @@ func (s Survivor) checkStretch(listed *verify.History) (*held, error) {
 		frontier.Push(entry.Leaf())
 		h.entries, raw = append(h.entries, entry), raw[length:]
 	}
-	if len(endings) > 0 || frontier.Root() != h.Root || !h.Valid() || !h.continues(h.last.Size, h.last.Root) {
+	if len(endings) > 0 || frontier.Root() != h.Root || h.Decided < 0 || h.Decided > len(h.Tails) || !h.continues(h.last.Size, h.last.Root) {
 		return nil, fmt.Errorf("the stretch of its entries from index %d %w", h.First, verify.ErrProof)
 	}
 	return h, nil
@@ -110,3 +110,6 @@ func (h *held) continues(size uint64, root verify.Hash) bool {
 func (h *held) agrees(decided verify.Tail) bool {
 	return !decided.After(h.last) || slices.Contains(h.Tails, decided)
 }
+
+// tip is the last of a voter's slots.
+func (h *held) tip() verify.Tail { return h.Tails[len(h.Tails)-1] }

@@ -7,9 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"tally/internal/base/cells"
-	"tally/internal/state"
-	"tally/internal/storage/store"
 	"tally/internal/testing/kit/logtest"
 	"tally/machine"
 	"tally/verify"
@@ -45,7 +42,7 @@ func FuzzOffer(f *testing.F) {
 
 func FuzzFile(f *testing.F) {
 	_, offer, data := sampleOffer()
-	f.Add(append(data, appendFooter(logtest.Must(json.Marshal(offer.Manifest)))...))
+	f.Add(append(data, logtest.Must(appendTrailer(offer.Manifest))...))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		m, err := readTrailer(bytes.NewReader(file), int64(len(file)))
 		if err != nil || !slices.Equal(m.Parts, offer.Manifest.Parts) {
@@ -57,27 +54,6 @@ func FuzzFile(f *testing.F) {
 	})
 }
 
-func FuzzDelta(f *testing.F) {
-	_, offer, data := sampleOffer()
-	var runs bytes.Buffer
-	source := &state.Checkpoint{Snapshot: machine.Bytes(data)}
-	trailer := logtest.Must(writeSections(&runs, offer.Manifest, source, func(string, int) *cells.Mask { return &cells.Mask{1} }))
-	if want := "\x00\x13the machine's state"; runs.String() != want || !bytes.HasPrefix(trailer, []byte{0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 21}) {
-		f.Fatalf("the format has changed: %q, %x", &runs, trailer)
-	}
-	f.Add(runs.Bytes(), []byte(trailer))
-	f.Fuzz(func(t *testing.T, runs, trailer []byte) {
-		_ = applyRuns(make([]byte, 100), runs)
-		file := slices.Concat(runs, appendFooter(trailer))
-		sections, _, _ := readSections(bytes.NewReader(file), int64(len(file)))
-		for _, s := range sections[state.MachineArray] {
-			if s.offset+int64(s.length) > int64(len(runs)) {
-				t.Fatalf("the section %+v lies outside the file", s)
-			}
-		}
-	})
-}
-
 func FuzzFrames(f *testing.F) {
 	f.Add(encodeWant([]int{0, 3}))
 	f.Add(make([]byte, idSize))
@@ -85,7 +61,7 @@ func FuzzFrames(f *testing.F) {
 		if parts, err := parseWant(body, 8); err == nil && (len(parts) > 8 || !bytes.Equal(encodeWant(parts), body)) {
 			t.Fatalf("%x asks for %v", body, parts)
 		}
-		if ids := parseIDs(make([]store.Known, len(body)), body); len(body)%idSize == 0 && len(ids)*idSize != len(body) {
+		if ids, err := parseIDs(body); err == nil && len(ids)*idSize != len(body) {
 			t.Fatalf("%x holds %d ids", body, len(ids))
 		}
 	})

@@ -3,7 +3,6 @@ package snapshot
 import (
 	"errors"
 	"net"
-	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
@@ -12,9 +11,7 @@ import (
 
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
-	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
-	"tally/internal/testing/kit/logtest"
 )
 
 const idsPerFrame = idFrameSize / idSize
@@ -64,7 +61,7 @@ func TestALoanOfIDsLeavesLittleGarbage(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		conn, _ := lendSlowly(t, count, nil)
-		window, err := FetchIDs(t.Context(), conn, 1, newSpool(t))
+		window, err := FetchIDs(t.Context(), conn, 1)
 		got := 0
 		err = errors.Join(err, window.Drain(func(ids []store.Known) error { got += len(ids); return nil }))
 		runtime.ReadMemStats(&after)
@@ -79,7 +76,7 @@ func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 	for _, count := range []int{0, 6*idsPerFrame - 1, 6 * idsPerFrame} {
 		synctest.Test(t, func(t *testing.T) {
 			conn, _ := lendSlowly(t, count, nil)
-			window, err := FetchIDs(t.Context(), conn, 1, newSpool(t))
+			window, err := FetchIDs(t.Context(), conn, 1)
 			ids := drained(&window)
 			if err != nil || len(ids) != count || window.Forgotten != 7 {
 				t.Fatalf("%d of %d ids, forgotten up to %d: %v", len(ids), count, window.Forgotten, err)
@@ -96,8 +93,8 @@ func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 func TestAListOfIDsThatFailsPartWayGivesNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, _ := lendSlowly(t, 3*idsPerFrame, errors.New("it has dropped some"))
-		if window, err := FetchIDs(t.Context(), conn, 1, newSpool(t)); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.frames) > 0 {
-			t.Fatalf("%d batches: %v", len(window.frames), err)
+		if window, err := FetchIDs(t.Context(), conn, 1); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.batches) > 0 {
+			t.Fatalf("%d batches: %v", len(window.batches), err)
 		}
 	})
 }
@@ -112,35 +109,5 @@ func TestABorrowerThatReadsNothingDoesNotHoldUpTheListing(t *testing.T) {
 		if <-listed; time.Since(began) != 3*frameTimeout/4 {
 			t.Fatalf("the listing took %v", time.Since(began))
 		}
-	})
-}
-
-func newSpool(t *testing.T) disk.File {
-	f := logtest.Must(disk.Create(disk.OS{}, filepath.Join(t.TempDir(), "spool")))
-	t.Cleanup(func() { _ = f.Close() })
-	return f
-}
-
-func liveHeap() int64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int64(stats.HeapAlloc)
-}
-
-// A voter asks the second seat too once a loan has taken a second, as any large one does.
-func TestTwoLoansOfIDsFitTheMemoryThatIsAllowedForTheWindow(t *testing.T) {
-	const count, allowed = 40 * idsPerFrame, 2 * 40 // bytes an id, doubled as docs/sizing.md says
-	synctest.Test(t, func(t *testing.T) {
-		var loans [2]Window
-		before := liveHeap()
-		for i := range loans {
-			conn, _ := lendSlowly(t, count, nil)
-			loans[i] = logtest.Must(FetchIDs(t.Context(), conn, 1, newSpool(t)))
-		}
-		if each := (liveHeap() - before) / count; each > allowed {
-			t.Errorf("they hold %d bytes an id, and %d are allowed", each, allowed)
-		}
-		runtime.KeepAlive(loans)
 	})
 }

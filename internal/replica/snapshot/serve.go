@@ -11,7 +11,6 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
-	"tally/internal/state"
 	"tally/internal/storage/roots"
 	"tally/internal/storage/store"
 	"tally/machine"
@@ -94,7 +93,7 @@ func (s *Server) sendSnapshot(l *link) error {
 	buf := make([]byte, machine.PartSize)
 	for _, part := range parts {
 		var data []byte
-		data, damage = readPart(file.Array(state.MachineArray), file.Manifest, part, buf)
+		data, damage = readPart(file.file, file.Manifest, part, buf)
 		if damage != nil {
 			return l.refuse(damage)
 		}

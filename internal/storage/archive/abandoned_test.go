@@ -32,20 +32,3 @@ func TestASuccessorPassesOverTheSealsOfWhatItAbandoned(t *testing.T) {
 		t.Errorf("a seal that the ancestor never signed gave %v", err)
 	}
 }
-
-// The pack is inherited, so the heads agree, and to the old node the successor's seal proves nothing.
-func TestANodeThatWasLeftBehindReplacesNoSealOfTheSuccessor(t *testing.T) {
-	folder, log := t.TempDir(), logtest.New("abandoned")
-	log.Fill(pack + 5)
-	successor := log.Successor()
-	log.Fill(7)
-	successor.Fill(9)
-	a := logtest.Must(archive.Open(folder, successor.Genesis))
-	save(t, a, sourceOf(successor), 0, pack)
-	if _, err := logtest.Must(archive.Open(folder, log.Genesis)).Save(t.Context(), sourceOf(log), 0, pack); !errors.Is(err, archive.ErrConflict) {
-		t.Errorf("the old node's save gave %v", err)
-	}
-	if newest, err := a.Newest(t.Context()); err != nil || newest.Anchor.Size() != pack {
-		t.Errorf("the newest seal has size %d: %v", newest.Anchor.Size(), err)
-	}
-}

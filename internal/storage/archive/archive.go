@@ -12,7 +12,6 @@ package archive
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -81,7 +80,6 @@ func (a Anchor) Size() uint64 { return a.Entries.Size() }
 // Archive is one log's archive. It is safe for concurrent use.
 type Archive struct {
 	objects   bucket.Bucket
-	folder    string
 	history   *verify.History // of the genesis alone
 	origin    verify.ClusterID
 	summaries *lru.Cache[uint64, summary]
@@ -96,11 +94,10 @@ type Archive struct {
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
 
-	partCounts  *lru.Cache[uint64, int]      // of the packs that Check has seen with several
-	foundGone   *lru.Cache[uint64, struct{}] // the packs that a request has shown to lack an object, until a check finds them
-	turns       *lru.Cache[[3]uint64, int]   // for a range of packs, the one whose head Check has read last
-	spoiltHead  atomic.Pointer[uint64]       // the pack whose head Check has found damaged, until it reads well again
-	namesListed atomic.Int64                 // names, by all checks
+	partCounts *lru.Cache[uint64, int]      // of the packs that Check has seen with several
+	foundGone  *lru.Cache[uint64, struct{}] // the packs that a request has shown to lack an object, until a check finds them
+	turns      *lru.Cache[[3]uint64, int]   // for a range of packs, the one whose head Check has read last
+	spoiltHead atomic.Pointer[uint64]       // the pack whose head Check has found damaged, until it reads well again
 }
 
 // Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.
@@ -115,15 +112,8 @@ func OpenVia(location string, genesis verify.Genesis, proxy bucket.Dial) (*Archi
 	if err != nil {
 		return nil, err
 	}
-	a, err := New(objects, genesis)
-	if err == nil && !objects.Remote() {
-		a.folder = filepath.Join(location, a.origin.String())
-	}
-	return a, err
+	return New(objects, genesis)
 }
-
-// Folder is the path that has this log's objects, or "" unless the archive was opened by a path.
-func (a *Archive) Folder() string { return a.folder }
 
 // New returns the archive in a bucket.
 func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {

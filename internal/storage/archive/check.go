@@ -37,30 +37,9 @@ func (VanishedError) Unwrap() error { return ErrMissing }
 // Check lists the group that holds an index, and gives a VanishedError unless each of its packs before size is there,
 // or was given up and has not been found whole since.
 func (a *Archive) Check(ctx context.Context, index, size uint64) error {
-	return a.check(ctx, index, size, a.checkHead)
-}
-
-// Skim is Check, but reads only the end of a head, and so misses damage within it.
-func (a *Archive) Skim(ctx context.Context, index, size uint64) error {
-	return a.check(ctx, index, size, a.checkParts)
-}
-
-// Billed reports a server, which may charge for each byte that it sends.
-func (a *Archive) Billed() bool { return a.objects.Remote() }
-
-// ListedBytes is roughly what the listings of all checks so far would have taken from a server.
-func (a *Archive) ListedBytes() int64 { return a.namesListed.Load() * listedNameBytes }
-
-// listedNameBytes is a little more than S3 sends for each object.
-const listedNameBytes = 450
-
-// headCheck is checkHead or checkParts.
-type headCheck func(ctx context.Context, pack uint64, names []string) error
-
-func (a *Archive) check(ctx context.Context, index, size uint64, inTurn headCheck) error {
 	first := index - index%GroupSize
 	from, to := first/PackSize, min(first+GroupSize, size)/PackSize
-	_, err := a.checkGroup(ctx, from, to, nil, inTurn)
+	_, err := a.checkGroup(ctx, from, to, nil)
 	if _, gone := errors.AsType[VanishedError](err); !gone {
 		return err
 	}
@@ -70,7 +49,7 @@ func (a *Archive) check(ctx context.Context, index, size uint64, inTurn headChec
 	}
 	unwatched, err := a.unwatched(ctx, given, from, to)
 	if err == nil {
-		_, err = a.checkGroup(ctx, from, to, runsOf(unwatched), inTurn)
+		_, err = a.checkGroup(ctx, from, to, runsOf(unwatched))
 	}
 	return err
 }
@@ -78,7 +57,7 @@ func (a *Archive) check(ctx context.Context, index, size uint64, inTurn headChec
 // CheckListed is Check for the packs that hold the entries from one index up to another, within the first one's group, given up or not.
 func (a *Archive) CheckListed(ctx context.Context, from, to uint64) error {
 	to = min(to, from-from%GroupSize+GroupSize)
-	_, err := a.checkGroup(ctx, from/PackSize, (to+PackSize-1)/PackSize, nil, a.checkHead)
+	_, err := a.checkGroup(ctx, from/PackSize, (to+PackSize-1)/PackSize, nil)
 	return err
 }
 
@@ -101,12 +80,8 @@ func (a *Archive) checkRange(ctx context.Context, from, to uint64, except ranges
 	for from < to {
 		end := min(to, from-from%GroupSize+GroupSize)
 		first, last := from/PackSize, (end+PackSize-1)/PackSize
-		unread := except.without(first, last)
-		names, err := a.checkGroup(ctx, first, last, except, func(ctx context.Context, pack uint64, names []string) error {
-			unread = slices.DeleteFunc(unread, func(other uint64) bool { return other == pack })
-			return a.checkHead(ctx, pack, names)
-		})
-		for batch := range slices.Chunk(unread, uploads) {
+		names, err := a.checkGroup(ctx, first, last, except)
+		for batch := range slices.Chunk(except.without(first, last), uploads) {
 			if err != nil {
 				break
 			}
@@ -128,7 +103,7 @@ func (a *Archive) checkRange(ctx context.Context, from, to uint64, except ranges
 
 // checkGroup checks some packs of one group, and returns its listing. That does not say how many parts a pack should have.
 // So one pack in turn is compared with its head, and the others with the last listing.
-func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges, inTurn headCheck) (names []string, err error) {
+func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges) (names []string, err error) {
 	packs := except.without(from, to)
 	if len(packs) == 0 {
 		return nil, nil
@@ -136,15 +111,14 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 	if names, err = a.objects.List(ctx, path.Dir(a.headName(from))); err != nil {
 		return nil, err
 	}
-	a.namesListed.Add(int64(len(names)))
 	if err := a.checkCounts(ctx, names, packs); err != nil {
 		return nil, err
 	}
 	pack, spoilt := a.packInTurn(packs), a.spoiltHead.Load()
 	if spoilt != nil && slices.Contains(packs, *spoilt) {
-		pack, inTurn = *spoilt, a.checkHead
+		pack = *spoilt
 	}
-	return names, inTurn(ctx, pack, names)
+	return names, a.checkHead(ctx, pack, names)
 }
 
 // packInTurn gives each of some packs once before it gives any again.

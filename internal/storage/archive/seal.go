@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tally/internal/base/wire"
 	"tally/internal/storage/archive/bucket"
@@ -15,9 +14,6 @@ const (
 	sealMagic   = "tally seal\n"
 	maxSealSize = 64 << 20
 )
-
-// errForeignSeal is an intact seal of an unknown cluster. That may be a successor which has left this node behind, so it is never replaced.
-var errForeignSeal = errors.New("it is of another cluster")
 
 // Seal proves from the genesis that a prefix of the log is certified. Nodes hold different
 // certificates, so their seals of one size differ, and any of them will do.
@@ -83,9 +79,6 @@ func (a *Archive) readSeal(ctx context.Context, known *verify.History, prefix ve
 	s, err := parseSeal(raw)
 	if err == nil {
 		known, err = s.check(known, prefix)
-		if err != nil && !slices.ContainsFunc(a.history.Eras(), func(e verify.Era) bool { return e.Cluster == s.Certificate.Cluster }) {
-			err = fmt.Errorf("%w: %w", errForeignSeal, err)
-		}
 	}
 	if err != nil {
 		return Seal{}, nil, damaged(name, err)
@@ -100,8 +93,6 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 		return a.ensure(ctx, name, s.encode(), nil) // Its writer may not have made it durable yet.
 	} else if !unusable(found) {
 		return found
-	} else if errors.Is(found, errForeignSeal) {
-		return fmt.Errorf("%w in %s; run tally audit on the archive, and move the false objects away", ErrConflict, name)
 	}
 	s, err := source.Seal(anchor.Size())
 	if err != nil {
@@ -116,8 +107,6 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 		}
 		if theirs, _, err := a.readSeal(ctx, a.history, anchor.Entries); err == nil {
 			s = theirs
-		} else if errors.Is(err, errForeignSeal) {
-			return err
 		}
 	}
 	return a.ensure(ctx, name, s.encode(), nil)

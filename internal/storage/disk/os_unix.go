@@ -45,11 +45,9 @@ func (OS) Space(dir string) (Space, error) {
 	}
 	return Space{
 		Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize),
-		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)), InMemory: uint32(stat.Type) == tmpfs,
+		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)),
 	}, nil
 }
-
-const tmpfs = 0x01021994
 
 // copiesOnWrite knows such file systems by the numbers that Linux gives them.
 func copiesOnWrite(kind uint32) bool {

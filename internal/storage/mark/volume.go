@@ -34,13 +34,6 @@ func folderAt(path string) string {
 	return fmt.Sprintf("%s in boot %x", found.place, boot[:8])
 }
 
-// FileSystem names the one that holds a path, so that no other machine or boot has that name.
-func FileSystem(path string) (string, error) {
-	boot, unknown := Boot()
-	device, err := deviceOf(path)
-	return fmt.Sprintf("%d in boot %x", device, boot[:8]), errors.Join(unknown, err)
-}
-
 // NoteVolume records in a folder of settings where the data folder's file system is mounted.
 func NoteVolume(settings, data string) error {
 	path := filepath.Join(settings, VolumeFile)

@@ -31,47 +31,7 @@ type Filler struct {
 // Fill takes one pass through all whole packs below the trees of entries and results, but for those that earlier passes
 // have found stored. It returns the holes, in order: the subtrees whose packs' roots no source has.
 func (f *Filler) Fill(ctx context.Context, entries, results verify.Frontier, sources []Source) ([]Subtree, error) {
-	found, err := (&pass{files: f.Files, ctx: ctx, sources: sources, skips: f.isStored, mends: true}).take(entries, results)
-	if err == nil {
-		err = f.Files.writeHoles(found)
-	}
-	if err != nil {
-		return nil, err
-	}
-	f.checked, f.holes = entries.Size()>>PackLevel, found
-	return inOrder(found), nil
-}
-
-// Survey is a pass through the packs from First up to End alone, which takes no earlier pass's word.
-type Survey struct {
-	Files      Files
-	First, End uint64
-	// Mend has it fill the Files in. Otherwise it only reads them, and asks no other source.
-	Mend bool
-}
-
-// Take returns the holes that meet the range, in order.
-func (s Survey) Take(ctx context.Context, entries, results verify.Frontier, sources []Source) ([]Subtree, error) {
-	p := pass{files: s.Files, ctx: ctx, mends: s.Mend, skips: func(t Subtree) bool { return t.End() <= s.First || s.End <= t.First() }}
-	if s.Mend {
-		p.sources = sources
-	}
-	found, err := p.take(entries, results)
-	if err == nil && s.Mend {
-		all := s.Files.holes()
-		maps.Copy(all, found)
-		err = s.Files.writeHoles(all)
-	}
-	return inOrder(found), err
-}
-
-func inOrder(holes map[Subtree]Node) []Subtree {
-	return slices.SortedFunc(maps.Keys(holes), func(a, b Subtree) int { return cmp.Compare(a.First(), b.First()) })
-}
-
-// take returns the holes.
-func (p *pass) take(entries, results verify.Frontier) (map[Subtree]Node, error) {
-	p.sources, p.found, p.changed = append([]Source{p.files.Read}, p.sources...), map[Subtree]Node{}, map[int]bool{}
+	p := pass{Filler: f, ctx: ctx, sources: append([]Source{f.Files.Read}, sources...), found: map[Subtree]Node{}, changed: map[int]bool{}}
 	packs, first := entries.Size()>>PackLevel, uint64(0)
 	for i := 0; first < packs; i++ {
 		height := bits.Len64(packs-first) - 1
@@ -79,18 +39,20 @@ func (p *pass) take(entries, results verify.Frontier) (map[Subtree]Node, error) 
 		first += 1 << height
 	}
 	for height := range p.changed {
-		p.fail(p.files.sync(height))
+		p.fail(f.Files.sync(height))
 	}
-	if p.fail(p.ctx.Err()); p.err != nil { // The holes that this pass found may only show where it stopped.
+	if p.fail(ctx.Err()); p.err != nil { // The holes that this pass found may only show where it stopped.
 		return nil, p.err
 	}
-	return p.found, nil
+	if err := f.Files.writeHoles(p.found); err != nil {
+		return nil, err
+	}
+	f.checked, f.holes = packs, p.found
+	return slices.SortedFunc(maps.Keys(p.found), func(a, b Subtree) int { return cmp.Compare(a.First(), b.First()) }), nil
 }
 
 type pass struct {
-	files   Files
-	skips   func(Subtree) bool // what needs no look
-	mends   bool
+	*Filler
 	ctx     context.Context
 	sources []Source
 	found   map[Subtree]Node // the holes
@@ -111,7 +73,7 @@ func (p *pass) peak(s Subtree, hashes [2]verify.Hash) {
 
 // descend stores all that can be found below a proved subtree. It returns that with the ids that its packs turn out to have.
 func (p *pass) descend(s Subtree, proved Node) Node {
-	if s.Height == 0 || p.skips(s) || p.err != nil || p.ctx.Err() != nil {
+	if s.Height == 0 || p.isStored(s) || p.err != nil || p.ctx.Err() != nil {
 		return proved
 	}
 	levels := (s.Height-1)%tierHeight + 1
@@ -134,18 +96,18 @@ func (p *pass) descend(s Subtree, proved Node) Node {
 	return fold(children)
 }
 
-func (f *Filler) isStored(s Subtree) bool {
-	for hole := range f.holes {
+func (p *pass) isStored(s Subtree) bool {
+	for hole := range p.holes {
 		if hole.First() < s.End() && s.First() < hole.End() {
 			return false
 		}
 	}
-	return s.End() <= f.checked
+	return s.End() <= p.checked
 }
 
 func (p *pass) store(first Subtree, nodes []Node) {
-	if first.Height%tierHeight == 0 && p.err == nil && p.mends {
-		changed, err := p.files.put(first, nodes)
+	if first.Height%tierHeight == 0 && p.err == nil {
+		changed, err := p.Files.put(first, nodes)
 		if p.fail(err); changed {
 			p.changed[first.Height] = true
 		}

@@ -3,14 +3,12 @@ package store
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"tally/internal/base/wait"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/roots"
-	"tally/verify"
 )
 
 const (
@@ -122,7 +120,7 @@ func (s *Store) keepRoots() {
 		if retrying := !retryAt.IsZero(); retrying && now.Before(retryAt) || !retrying && first == filled {
 			continue
 		}
-		holes, err := s.fillRoots(s.fetching, filler.Fill)
+		holes, err := s.fillRoots(&filler)
 		if s.ctx.Err() != nil {
 			return
 		}
@@ -134,30 +132,11 @@ func (s *Store) keepRoots() {
 	}
 }
 
-// rootsPass is a pass of package roots.
-type rootsPass func(ctx context.Context, entries, results verify.Frontier, sources []roots.Source) ([]roots.Subtree, error)
-
-// fillRoots takes one pass at a time, since each rewrites the file of holes.
-func (s *Store) fillRoots(ctx context.Context, pass rootsPass) (holes []roots.Subtree, _ error) {
-	if err := s.fillingRoots.Acquire(ctx, 1); err != nil {
-		return nil, fmt.Errorf("it is still copying or checking the roots of packs: %w", err)
-	}
-	defer s.fillingRoots.Release(1)
+func (s *Store) fillRoots(filler *roots.Filler) (holes []roots.Subtree, _ error) {
 	sources := s.otherVoters()
 	if a := s.archive.Load().Archive; a != nil {
 		sources = append(sources, a.Roots)
 	}
 	base := s.view.Load().base
-	return pass(ctx, base.Entries, base.Results, sources)
-}
-
-// KeepsRoots reports whether the folder has the roots of any pack before the log, as a voter's does.
-func (s *Store) KeepsRoots() bool {
-	files, err := s.options.FS.List(s.path(RootsDir))
-	return err != nil || slices.ContainsFunc(files, func(f disk.Info) bool { return roots.IsFile(f.Name) })
-}
-
-// RereadRoots checks the stored roots of a range of packs, and returns the holes that meet it. A running voter first fills in what it can.
-func (s *Store) RereadRoots(ctx context.Context, first, end uint64) ([]roots.Subtree, error) {
-	return s.fillRoots(ctx, roots.Survey{Files: s.rootFiles(), First: first, End: end, Mend: s.options.Voter && !s.options.ReadOnly}.Take)
+	return filler.Fill(s.fetching, base.Entries, base.Results, sources)
 }

@@ -144,7 +144,7 @@ func (s *Store) readMending(v *view, buffer []byte, w row) error {
 	}
 	r.close()
 	_, err = r.entries(buffer, w, byLeaf)
-	return err
+	return s.overtaken(v, err)
 }
 
 // Result returns the state machine's result for the entry at index.

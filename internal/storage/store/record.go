@@ -44,30 +44,22 @@ func encodeHeader(kind recordKind, e extent, dataSum uint32) (header [headerSize
 // appendRecord appends one record made of parts, and returns where its data lies.
 func (s *stream) appendRecord(kind recordKind, parts ...[]byte) extent {
 	var sum uint32
+	length := 0
 	for _, p := range parts {
-		sum = crc32.Update(sum, castagnoli, p)
+		sum, length = crc32.Update(sum, castagnoli, p), length+len(p)
 	}
-	length := recordLength(parts...)
+	if length > math.MaxInt32 {
+		panic(fmt.Sprintf("store: a record of %d bytes", length))
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := extent{s.end + headerSize, length}
+	e := extent{s.end + headerSize, uint32(length)}
 	header := encodeHeader(kind, e, sum)
 	s.put(header[:])
 	for _, p := range parts {
 		s.put(p)
 	}
 	return e
-}
-
-func recordLength(parts ...[]byte) uint32 {
-	length := 0
-	for _, p := range parts {
-		length += len(p)
-	}
-	if length > math.MaxInt32 {
-		panic(fmt.Sprintf("store: a record of %d bytes", length))
-	}
-	return uint32(length)
 }
 
 // record reads the record whose data is at a position. Of a gap it gives only the extent.

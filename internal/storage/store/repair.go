@@ -28,9 +28,9 @@ type repairer struct {
 	store    *Store
 	lacking  lacking
 	mending  singleflight.Group // by tile, so that its readers share one attempt
-	patching sync.Mutex         // also held to delete old files, or a patch could bring one back
-	requests chan uint64        // tiles with a damaged entry
-	unmended atomic.Bool        // a repair has failed, and some are still to be made
+	patching sync.Mutex
+	requests chan uint64 // tiles with a damaged entry
+	unmended atomic.Bool // a repair has failed, and some are still to be made
 
 	repaired, scrubbed atomic.Uint64
 }
@@ -168,7 +168,6 @@ func (m *repairer) patch(in *stream, pieces ...piece) error {
 	}
 	m.patching.Lock()
 	defer m.patching.Unlock()
-	pieces = piecesFrom(in.progress().dropped, pieces)
 	for _, p := range pieces {
 		defer in.reachBack(p.at)
 		in.patchChunks(p.at, p.data)
@@ -188,13 +187,12 @@ func (m *repairer) patch(in *stream, pieces ...piece) error {
 
 // mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
 func (m *repairer) mendEntries(n uint64) error {
-	_, err, _ := m.mending.Do(strconv.FormatUint(n, 10), func() (any, error) {
-		return current(m.store, func(v *view) (any, error) { return nil, m.tryMending(v, n) })
-	})
+	_, err, _ := m.mending.Do(strconv.FormatUint(n, 10), func() (any, error) { return nil, m.tryMending(n) })
 	return err
 }
 
-func (m *repairer) tryMending(v *view, n uint64) error {
+func (m *repairer) tryMending(n uint64) error {
+	v := m.store.view.Load()
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
 	err := m.store.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
 		for copies := m.copies(true); ; copies = copies[1:] {
@@ -213,7 +211,6 @@ func (m *repairer) tryMending(v *view, n uint64) error {
 	return err
 }
 
-// damagedAmong lists the entries of a row that the store should still hold, and cannot read.
 func (m *repairer) damagedAmong(w row) (damaged []uint64) {
 	r := m.store.log.reader()
 	defer r.close()
@@ -227,8 +224,7 @@ func (m *repairer) damagedAmong(w row) (damaged []uint64) {
 			damaged = append(damaged, w.first+uint64(i))
 		}
 	}
-	first := m.store.First() // It moves before any file is deleted, so it is read last.
-	return slices.DeleteFunc(damaged, func(index uint64) bool { return index < first })
+	return damaged
 }
 
 // fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.

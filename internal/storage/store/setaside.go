@@ -20,7 +20,7 @@ const SetAsideDir = "set-aside"
 // A crash part of the way leaves the loss for the next Open to find, which sets the rest aside.
 func (r *recovery) setAside() (dir string, err error) {
 	s := r.store
-	if _, end := bounds(r.log); end <= r.end || r.loss == nil && s.log.onlyZerosFrom(r.log, r.end) {
+	if _, end := bounds(r.log); end <= r.end {
 		return "", nil
 	}
 	if dir, err = s.newSetAside(); err != nil {

@@ -30,8 +30,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
@@ -102,12 +100,6 @@ type Fetch func(ctx context.Context, from, to uint64) ([]verify.Entry, error)
 
 // Store is an open data folder.
 type Store struct {
-	*openFolder
-	caller context.Context //nolint:containedctx // See For.
-}
-
-// openFolder is what all handles of a store share.
-type openFolder struct {
 	options Options
 	cluster verify.ClusterID
 	lock    io.Closer
@@ -127,17 +119,12 @@ type openFolder struct {
 	doubtful      int        // the file that may be older or torn
 	gap           extent     // the last that punchHoles made
 
-	swept    atomic.Uint64         // the position up to which the quiet stretches are swept
-	growth   atomic.Uint64         // of the log stream, in bytes a second
-	syncRate atomic.Uint64         // in a second
-	syncTime atomic.Int64          // the mean of late, as a duration
-	upkept   atomic.Pointer[error] // how upkeep last ended
-	repairs  *repairer
+	swept   atomic.Uint64         // the position up to which the quiet stretches are swept
+	growth  atomic.Uint64         // of the log stream, in bytes a second
+	upkept  atomic.Pointer[error] // how upkeep last ended
+	repairs *repairer
 
-	syncs      syncWatch
-	scratching sync.Mutex
-
-	rereading, fillingRoots *semaphore.Weighted // each of one
+	syncs syncWatch
 
 	archive        atomic.Pointer[oldEntries]
 	voters         atomic.Pointer[func() []roots.Source]
@@ -149,7 +136,6 @@ type openFolder struct {
 	dirty   chan struct{} // something was appended
 	urgent  chan struct{} // a buffer's worth was
 	flushed chan struct{} // something was written
-	grown   chan struct{} // a piece more was synced
 	closed  func() error
 
 	fetching     context.Context // of what reads ask of peers and the archive
@@ -179,10 +165,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	if !validSegmentSize(o.SegmentSize) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
-	s := &Store{caller: context.Background()}
-	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
-	s.rereading, s.fillingRoots = semaphore.NewWeighted(1), semaphore.NewWeighted(1)
-	s.grown = make(chan struct{}, 1)
+	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.idle = make(idleReaders, maxIdleReaders)
 	s.repairs = newRepairer(s)
 	s.UseArchive(o.Archive, o.Retain > 0)
@@ -233,9 +216,6 @@ func (s *Store) close() (err error) {
 func (s *Store) lastCheckpoint() error {
 	if err := s.checkpoint(); err != nil {
 		return err
-	}
-	if s.prepares() {
-		s.log.dropZeros()
 	}
 	return s.classify(s.head.repeat())
 }

@@ -27,15 +27,13 @@ type stream struct {
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
-	filling sync.Mutex // taken between those two
 
 	mu      sync.Mutex // never held during I/O
 	drained *sync.Cond
 	streamProgress
-	chunks   []*[]byte  // the last one holds end
-	chunked  Position   // where chunks[0] starts
-	borrowed []borrowed // in order; chunks have nothing yet at their places, which lie past written
-	closing  bool
+	chunks  []*[]byte // the last one holds end
+	chunked Position  // where chunks[0] starts
+	closing bool
 }
 
 // streamProgress has start <= synced <= written <= end.
@@ -43,7 +41,6 @@ type streamProgress struct {
 	start, synced, written, end Position
 	opened                      Position // end, when appending began
 	oldest                      Position // no segment lies before this; only spared ones lie between it and start
-	dropped                     Position // all before this was deleted on purpose in this run
 	claimed                     Position // all before this has been, or is being, written out
 	syncs                       uint64
 	full                        bool // the last flush found no room
@@ -83,21 +80,12 @@ func (s *stream) append(data []byte) Position {
 
 // put is append for a caller that holds mu.
 func (s *stream) put(data []byte) {
-	s.extend(len(data))
-	s.putAt(s.end-Position(len(data)), data)
-}
-
-// extend adds room to the end. The caller holds mu.
-func (s *stream) extend(n int) {
-	for s.end += Position(n); s.chunked+Position(len(s.chunks))*s.unit < s.end; {
-		s.chunks = append(s.chunks, s.pool.Get().(*[]byte))
-	}
-}
-
-// putAt copies data into the chunks. The caller holds mu.
-func (s *stream) putAt(at Position, data []byte) {
-	for done := 0; done < len(data); {
-		done += copy(s.chunkAt(at+Position(done)), data[done:])
+	for len(data) > 0 {
+		if int((s.end-s.chunked)/s.unit) == len(s.chunks) {
+			s.chunks = append(s.chunks, s.pool.Get().(*[]byte))
+		}
+		n := copy(s.chunkAt(s.end), data)
+		s.end, data = s.end+Position(n), data[n:]
 	}
 }
 
@@ -117,9 +105,6 @@ func (s *stream) flush() error {
 		at, data := s.unwritten(goal)
 		if len(data) == 0 {
 			return nil
-		}
-		if err := s.fill(at + Position(len(data))); err != nil { // Chunk by chunk, so that the kernel copies from the processor's cache.
-			return err
 		}
 		if err := s.wrote(len(data), s.write(at, data)); err != nil {
 			return err
@@ -210,9 +195,6 @@ func (s *stream) refuseWaiters() {
 
 // patchChunks repairs bytes in memory: the newest are read, and perhaps still to be written, from there.
 func (s *stream) patchChunks(at Position, data []byte) {
-	if s.fill(at+Position(len(data))) != nil {
-		return
-	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
@@ -242,7 +224,7 @@ func (s *stream) dropBefore(at Position, spared []extent) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.start, s.dropped, s.oldest = max(s.start, at), max(s.dropped, at), oldest
+	s.start, s.oldest = max(s.start, at), oldest
 	return nil
 }
 
@@ -270,13 +252,6 @@ func (r *reader) read(p []byte, at Position) error {
 	if at > s.end || Position(len(p)) > s.end-at {
 		s.mu.Unlock()
 		return fmt.Errorf("%s at byte %d is %w: it ends early", s.dir, at, ErrDamaged)
-	}
-	if end := at + Position(len(p)); s.owes(end) {
-		s.mu.Unlock()
-		if err := s.fill(end); err != nil {
-			return err
-		}
-		s.mu.Lock()
 	}
 	onDisk := min(max(s.chunked, s.opened, at)-at, Position(len(p)))
 	for done := onDisk; done < Position(len(p)); {
@@ -306,8 +281,6 @@ func (f *failure) set(err error) error {
 			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)
 			if errors.Is(err, disk.ErrReplaced) {
 				f.err = fmt.Errorf("the data folder has changed, so this node writes no more; restart the node: %w", err)
-			} else if errors.Is(err, ErrSpoiled) {
-				f.err = err
 			}
 			defer close(f.happened)
 		}

@@ -17,7 +17,6 @@ type meteredDisk struct {
 	mu             sync.Mutex
 	cached         map[string]int64 // by file: written, and not yet given to the disk
 	written, burst int64
-	writeOut       time.Duration
 }
 
 func openMetered(t *testing.T) (*meteredDisk, *Store) {
@@ -56,11 +55,6 @@ func (f meteredFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f meteredFile) WriteOut(_, length int64) {
-	time.Sleep(f.disk.writeOut)
-	f.give(length)
-}
-
-func (f meteredFile) give(length int64) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	n := min(length, f.disk.cached[f.name])
@@ -69,7 +63,7 @@ func (f meteredFile) give(length int64) {
 }
 
 func (f meteredFile) Sync() error {
-	f.give(1 << 30)
+	f.WriteOut(0, 1<<30)
 	return f.File.Sync()
 }
 
@@ -100,7 +94,7 @@ func TestALargeSyncGoesInPieces(t *testing.T) {
 	})
 }
 
-func TestSyncsWriteEachByteOnce(t *testing.T) {
+func TestABusyVoterWritesEachByteOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)

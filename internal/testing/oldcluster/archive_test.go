@@ -171,10 +171,6 @@ func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 		n.Start(flags...)
 		n.AwaitReady()
 	}
-	// A learner's snapshot may bring a pack that it has never seen two voters hold, and then it must compare the bytes itself.
-	for _, v := range c.Voters {
-		c.Prune(v.Status().GetStorage().GetFirstIndex(), c.Learners...)
-	}
 	before, all, listed, began := server.RequestsOnEntries("learner"), server.Requests("learner"), server.Listings("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
 	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {

@@ -12,12 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
-	"tally/internal/storage/mark"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -129,10 +127,6 @@ func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
 	a := c.Voters[0]
 	c.holdMore(a, c.Voters[1:]...)
 	newcomer := c.replace("a", a, "d")
-	// The newcomer has copied the whole log, and would put the pack back within seconds.
-	newcomer.Stop()
-	newcomer.Start(c.retaining...)
-	c.Prune(archive.PackSize, newcomer)
 	c.giveUp(t, 0)
 	c.Await(func() error {
 		if out := c.Run("replace", "a", "--with", newcomer.Address); !strings.Contains(out.Stdout, "keep its disk") {
@@ -140,7 +134,7 @@ func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
 		}
 		return nil
 	})
-	if out := c.Run("release", "--config", a.Dir); out.Code != 6 || !strings.Contains(out.Stdout, "last copy of entries from index 0 ") {
+	if out := c.Run("release", "--config", a.Dir); out.Code != 6 {
 		t.Fatalf("release says %+v", out)
 	}
 }
@@ -185,7 +179,16 @@ func TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog(t *testing.T) {
 	c.Fill(20000, 300) // So that no read of the payment is answered from memory.
 	a.Stop()
 	c.MustRun("release", "--config", a.Dir)
-	c.spoilPayment(t, c.Voters[1:]...)
+	for _, n := range c.Voters[1:] {
+		for _, name := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg"))) {
+			file := logtest.Must(os.OpenFile(name, os.O_RDWR, 0))
+			for data, at := logtest.Must(io.ReadAll(file)), 0; bytes.Contains(data[at:], c.payment.Data); at++ {
+				at += bytes.Index(data[at:], c.payment.Data)
+				logtest.Must(file.WriteAt([]byte("?"), int64(at)))
+			}
+			testkit.Must(t, file.Close())
+		}
+	}
 	for _, n := range c.Voters[1:] { // A read finds the damage sooner than the scrub.
 		if c.Run("entry", fmt.Sprint(c.receipt.Index), "--node", n.Address, "--timeout", "2s").Code == 0 {
 			t.Fatal("the entry is not damaged")
@@ -233,100 +236,4 @@ func TestADiskIsReleasedOnlyWhileTheS3ServerGivesItsEntries(t *testing.T) {
 	names := logtest.Must(objects.List(t.Context(), folder))
 	testkit.Must(t, objects.Put(t.Context(), folder+"/"+names[slices.IndexFunc(names, part)], []byte("something else")))
 	c.MustFail(6, []string{"release", "--config", a.Dir}, "the pack at index 4096")
-}
-
-func (c *old) spoilPayment(t *testing.T, nodes ...*testcluster.Node) {
-	for _, n := range nodes {
-		for _, name := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg"))) {
-			file := logtest.Must(os.OpenFile(name, os.O_RDWR, 0))
-			for data, at := logtest.Must(io.ReadAll(file)), 0; bytes.Contains(data[at:], c.payment.Data); at++ {
-				at += bytes.Index(data[at:], c.payment.Data)
-				logtest.Must(file.WriteAt([]byte("?"), int64(at)))
-			}
-			testkit.Must(t, file.Close())
-		}
-	}
-}
-
-// Nobody reads the damaged entry, and the scrub has passed it for today.
-func TestDamageThatBothOtherVotersShareUnawaresKeepsADisk(t *testing.T) {
-	t.Parallel()
-	for _, command := range []string{"release", "restore"} {
-		t.Run(command, func(t *testing.T) {
-			c := newOld(t, 0)
-			c.retaining = nil
-			c.start(t)
-			a, backup := c.Voters[0], filepath.Join(t.TempDir(), "backup")
-			c.MustRun("backup", backup, "--config", a.Dir)
-			c.payment.Data = []byte("the only sound copy of this")
-			logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true, Data: c.payment.Data}))
-			c.Fill(20000, 300)
-			a.Stop()
-			c.spoilPayment(t, c.Voters[1:]...)
-			args := []string{"release", "--config", a.Dir}
-			if command == "restore" {
-				args = []string{"restore", backup, "--config", a.Dir, "--overwrite"}
-			}
-			if out := c.Run(args...); out.Code == 0 || !strings.Contains(out.Stdout+out.Stderr, "cannot read its copy") {
-				t.Fatalf("%v says %+v", args, out)
-			}
-			a.Start()
-			a.AwaitReady()
-			c.AwaitCleared("disk_damaged")
-			c.MustRun("release", a.Name)
-			a.Stop()
-			c.MustRun(args...)
-		})
-	}
-}
-
-func TestADiskIsKeptForRootsThatNoOtherVoterHas(t *testing.T) {
-	c := startOld(t, 0)
-	a := c.Voters[0]
-	c.Prune(4*archive.PackSize, c.Voters...)
-	a.Stop()
-	c.MustRun("release", "--config", a.Dir)
-	lost := c.glob("*/packs/*/0000000000000000[048]???.head")
-	for _, n := range c.Voters[1:] {
-		n.Stop() // Or it remembers the heads.
-		lost = append(lost, filepath.Join(n.DataDir, "index", "roots-1.0"))
-	}
-	for _, name := range lost {
-		testkit.Must(t, os.Remove(name))
-	}
-	for _, n := range c.Voters[1:] {
-		n.Start(c.retaining...)
-	}
-	c.Voters[1].AwaitReady()
-	c.Voters[2].AwaitReady()
-	c.MustFail(6, []string{"release", "--config", a.Dir}, "last copy of the roots", "lacks those from index 0")
-	a.Start(c.retaining...)
-	a.AwaitReady()
-	c.MustRun("release", a.Name) // The others copy them now.
-	a.Stop()
-	c.MustRun("release", "--config", a.Dir)
-}
-
-// The voters share a file system, so only a folder of it can go. The learner has another to itself.
-func TestADiskIsKeptForTheArchiveThatLiesOnIt(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
-	own := logtest.Must(os.MkdirTemp("/var/tmp", "tally-"))
-	t.Cleanup(func() { _ = os.RemoveAll(own) })
-	places := map[*testcluster.Node]string{c.Voters[0]: filepath.Join(c.Voters[0].DataDir, "archive")}
-	c.Voters[0].Stop()
-	if logtest.Must(mark.FileSystem(own)) != logtest.Must(mark.FileSystem(c.Voters[0].DataDir)) {
-		learner := c.AddNode("apart", pki.Learner)
-		learner.DataDir, places[learner] = filepath.Join(own, "data"), filepath.Join(own, "archive")
-	}
-	for n, place := range places {
-		testkit.Must(t, os.Mkdir(place, 0o700))
-		c.MustRun("archive", "init", place)
-		n.Start("--archive", place, "--data", n.DataDir)
-		defer n.Stop()
-	}
-	for n := range places {
-		n.AwaitReady()
-		c.MustFail(6, []string{"release", n.Address}, "lies on this very disk")
-	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
 	"tally/verify"
 )
@@ -23,7 +22,6 @@ type image struct {
 	notary   *notaryHost
 	record   notary.RecordID
 	recorded uint64 // the syncs that the notary had recorded then
-	begun    uint64 // those that the machine had begun
 }
 
 // unreadFor is how long after an image a message can have been in the machine's buffers.
@@ -37,8 +35,6 @@ func (m *machine) takeImage() *image {
 	if m.notary != nil {
 		i.recorded = m.notary.Records[i.record].Digest.Syncs
 	}
-	_, records, _ := m.disk.read()
-	i.begun = max(i.recorded, rollback.StartRequest(verify.ClusterID{}, m.newestBinding(), consensus.LastStamp(records)).To.Syncs)
 	if m.process != nil {
 		i.process = m.clone()
 	}
@@ -49,22 +45,15 @@ func (m *machine) takeImage() *image {
 func (p *process) clone() *process {
 	q := &process{
 		core: p.core, blocks: slices.Clone(p.blocks), places: slices.Clone(p.places), commits: slices.Clone(p.commits),
-		syncing: p.syncing, calls: slices.Clone(p.calls), elsewhere: p.elsewhere,
+		syncing: p.syncing, call: p.call, elsewhere: p.elsewhere,
 	}
 	unshare(reflect.ValueOf(&q.core).Elem(), map[any]reflect.Value{})
 	return q
 }
 
-// outrun reports that the notary has recorded a sync that the image had not begun, or five since the image, however many calls that had under way.
+// outrun reports that the notary has recorded more than all the syncs that the image can have under way.
 func (i *image) outrun() bool {
-	return i.notary.Records[i.record].Digest.Syncs > min(i.begun, i.recorded+4)
-}
-
-// noteRelived is for a fit machine. One that went back keeps its key if its second life wrote just what the first had recorded, so it has lost nothing.
-func (m *machine) noteRelived() {
-	if m.reverted && !m.w.faults.unlimited() && !slices.Contains(m.whole, m.mark.Key) {
-		m.whole = append(m.whole, m.mark.Key)
-	}
+	return i.notary.Records[i.record].Digest.Syncs > i.recorded+notary.MaxFrom+1
 }
 
 // revertTo puts a running machine back. Its connections outlast that only if reconnects is false.
@@ -87,7 +76,7 @@ func (m *machine) revertTo(i *image, reconnects bool) {
 	if m.syncing {
 		m.sync()
 	}
-	if len(m.calls) > 0 {
+	if m.call != nil {
 		m.callNotary()
 	}
 	m.later(0, m.apply)

@@ -56,25 +56,21 @@ func (m *machine) newestBinding() notary.Binding {
 	return m.w.bindings[m.disk.keys[len(m.disk.keys)-1]]
 }
 
-// askNotary makes a start's calls.
+// askNotary is a start's first call.
 func (m *machine) askNotary(stamp rollback.Stamp) (rollback.Notarised, notary.Verdict) {
-	if m.notary == nil {
+	binding := m.newestBinding()
+	switch {
+	case m.notary == nil:
 		return rollback.Notarised{}, 0
+	case binding == notary.Binding{}:
+		return rollback.Notarised{}, notary.Unknown
 	}
-	random := func() (id notary.RecordID) {
-		m.w.fill(id[:])
-		return id
-	}
-	call := func(r notary.Request) (notary.Answer, error) { return m.notary.decide(m.identity, r), nil }
-	notarised, verdict, _ := rollback.AskNotary(call, m.w.truth.genesis.ID(), m.newestBinding(), stamp, random)
+	request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
+	verdict := m.notary.decide(m.identity, request).Verdict
 	if verdict == notary.Stale {
 		m.refused("starts refused by a notary")
-		notarised, _ = m.askNotary(stamp)
 	}
-	if verdict == notary.Unknown {
-		m.unharmed = append(m.unharmed, notarised.Binding.Record)
-	}
-	return notarised, verdict
+	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict
 }
 
 // harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.
@@ -96,28 +92,28 @@ func (m *machine) doomed() bool {
 	if m.notary == nil || !m.harmed {
 		return false
 	}
-	// A process that has gone back repeats its newest call, which its first life may have overtaken with syncs that this disk has too.
-	if m.process != nil && len(m.calls) > 0 {
-		if answer, _, _ := m.notary.Decide(m.identity, *m.calls[len(m.calls)-1]); answer.Verdict == notary.Stale {
-			return true
-		}
-	}
 	_, records, _ := m.disk.read()
 	answer, _, _ := m.notary.Decide(m.identity, rollback.StartRequest(m.w.truth.genesis.ID(), m.newestBinding(), consensus.LastStamp(records)))
 	return answer.Verdict != notary.Recorded || m.w.now <= m.lateCallLands
 }
 
-// callNotary repeats the process's newest call until it has an answer. A request may arrive late, after a later one, and after its process has ended.
+func (m *machine) openRecord() (binding notary.Binding) {
+	m.w.fill(binding.Record[:])
+	m.unharmed = append(m.unharmed, binding.Record)
+	binding.Notary = m.notary.decide(m.identity, notary.Request{Cluster: m.w.truth.genesis.ID(), Binding: binding}).Notary
+	return binding
+}
+
+// callNotary repeats the process's call until it has an answer. A request may arrive late, and after its process has ended.
 func (m *machine) callNotary() {
-	w, n, p, request := m.w, m.notary, m.process, m.calls[len(m.calls)-1]
-	pending := func() bool { return m.process == p && slices.Contains(p.calls, request) }
-	newest := func() bool { return pending() && p.calls[len(p.calls)-1] == request }
+	w, n, p, request := m.w, m.notary, m.process, m.call
+	pending := func() bool { return m.process == p && p.call == request }
 	trip := n.least + w.upTo(n.latency)
 	if !w.calm && w.oneIn(50) {
 		trip += w.upTo(100 * ms)
 	}
 	m.later(2*(n.least+n.latency)+10*ms, func() {
-		if newest() {
+		if pending() {
 			m.callNotary()
 		}
 	})
@@ -129,23 +125,19 @@ func (m *machine) callNotary() {
 		answer := n.decide(m.identity, *request)
 		if pending() {
 			m.later(n.least+w.upTo(n.latency), func() {
-				if newest() || pending() && answer.Verdict == notary.Recorded {
-					m.takeAnswer(answer, slices.Index(p.calls, request)+1)
+				if pending() {
+					m.takeAnswer(answer)
 				}
 			})
 		}
 	})
 }
 
-func (m *machine) takeAnswer(answer notary.Answer, calls int) {
-	m.calls = m.calls[calls:]
+func (m *machine) takeAnswer(answer notary.Answer) {
+	m.call = nil
 	switch answer.Verdict {
 	case notary.Recorded:
-		m.step(func(now consensus.Clock) {
-			for range calls {
-				m.core.Notarised(now)
-			}
-		})
+		m.step(m.core.Notarised)
 	case notary.Stale:
 		if m.crash(); m.w.oneIn(2) { // or it dies before it has recorded that
 			m.refused("running voters refused by a notary")

@@ -98,8 +98,8 @@ func TestAMessageThatWasUnderWayAtASnapshotForksNothing(t *testing.T) {
 	}
 }
 
-// A vote waits only for its own call.
-func TestANotaryCostsOneCall(t *testing.T) {
+// A vote waits for the rest of one call and for its own. The disk's next sync waits for neither.
+func TestANotaryCostsAtMostTwoOfItsCalls(t *testing.T) {
 	t.Parallel()
 	slowDisks := func(s *bench) *bench {
 		for _, m := range s.machines {
@@ -110,7 +110,7 @@ func TestANotaryCostsOneCall(t *testing.T) {
 		return s
 	}
 	plain := slowDisks(newBench(t, 12*ms, 22*ms, 28*ms))
-	for call, most := range map[time.Duration]time.Duration{ms: ms, 2 * ms: 2 * ms, 4 * ms: 4 * ms} {
+	for call, most := range map[time.Duration]time.Duration{ms: ms, 2 * ms: 4 * ms} {
 		s := slowDisks(newBench(t, 12*ms, 22*ms, 28*ms, withNotaries(call)))
 		if added := slices.Max(s.worst[:]) - slices.Max(plain.worst[:]); added < call || added > most {
 			t.Errorf("a call of %v adds %v", call, added)
@@ -315,7 +315,7 @@ func TestALeaderThatGoesBackSaysNothingEarlyOnANewConnection(t *testing.T) {
 	leader.revertTo(image, true)
 	leader.notary.downUntil = s.now + 100*ms
 	run := must(verify.NewRun(s.command()))
-	leader.core.Submit(leader.clock(), consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+	leader.core.Submit(leader.clock(), run, consensus.ChecksumOf(run.Bytes()))
 	s.now += 2 * ms
 	for _, e := range leader.core.Flush(leader.clock()).Messages {
 		switch m := consensus.Bare(e.Message).(type) {
@@ -352,7 +352,7 @@ func refusedLeader(t *testing.T) (*bench, *machine, *consensus.Batch) {
 	var second *consensus.Batch
 	leader.step(func(now consensus.Clock) {
 		run := must(verify.NewRun(s.command()))
-		second = leader.core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+		second = leader.core.Submit(now, run, consensus.ChecksumOf(run.Bytes()))
 	})
 	s.pass(50 * ms)
 	if _, records, _ := leader.disk.read(); !slices.Contains(records, consensus.Record(second)) {

@@ -62,7 +62,7 @@ func (w *world) resume(m *machine) {
 		if permit.Keys[seat] == (verify.PublicKey{}) {
 			continue
 		}
-		named, permit.Vouched[seat] = append(named, o), o.core.Disk().Vouched
+		named = append(named, o)
 		if slices.Contains(o.whole, members.Seats[seat].Key) {
 			current = append(current, o)
 		}

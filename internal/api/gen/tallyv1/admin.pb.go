@@ -1063,9 +1063,7 @@ type ExamineResponse struct {
 	// The permit that it holds, or 0.
 	Permit uint64 `protobuf:"varint,11,opt,name=permit,proto3" json:"permit,omitempty"`
 	// One for each certificate.
-	Findings []Finding `protobuf:"varint,12,rep,packed,name=findings,proto3,enum=tally.v1.Finding" json:"findings,omitempty"`
-	// The notary that it uses has recorded every vote of the listed key.
-	Vouched       bool `protobuf:"varint,13,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	Findings      []Finding `protobuf:"varint,12,rep,packed,name=findings,proto3,enum=tally.v1.Finding" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,22 +1182,13 @@ func (x *ExamineResponse) GetFindings() []Finding {
 	return nil
 }
 
-func (x *ExamineResponse) GetVouched() bool {
-	if x != nil {
-		return x.Vouched
-	}
-	return false
-}
-
 type ResumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, and not 0.
 	Permit uint64 `protobuf:"varint,1,opt,name=permit,proto3" json:"permit,omitempty"`
 	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// One process's key for each seat, in the membership's order. A seat that is left out has an empty one.
-	Keys [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	// Which of those processes are vouched for, in the same order.
-	Vouched       []bool `protobuf:"varint,4,rep,packed,name=vouched,proto3" json:"vouched,omitempty"`
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,13 +1240,6 @@ func (x *ResumeRequest) GetEpoch() uint64 {
 func (x *ResumeRequest) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
-	}
-	return nil
-}
-
-func (x *ResumeRequest) GetVouched() []bool {
-	if x != nil {
-		return x.Vouched
 	}
 	return nil
 }
@@ -1358,7 +1340,7 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\ttestimony\x18\x05 \x01(\v2\x19.tally.v1.TestifyResponseR\ttestimony\x12(\n" +
 	"\x10testimony_age_ms\x18\x06 \x01(\x03R\x0etestimonyAgeMs\"4\n" +
 	"\x0eExamineRequest\x12\"\n" +
-	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\xda\x02\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\xc0\x02\n" +
 	"\x0fExamineResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1e\n" +
@@ -1372,13 +1354,11 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\telsewhere\x18\n" +
 	" \x01(\bR\telsewhere\x12\x16\n" +
 	"\x06permit\x18\v \x01(\x04R\x06permit\x12-\n" +
-	"\bfindings\x18\f \x03(\x0e2\x11.tally.v1.FindingR\bfindings\x12\x18\n" +
-	"\avouched\x18\r \x01(\bR\avouched\"k\n" +
+	"\bfindings\x18\f \x03(\x0e2\x11.tally.v1.FindingR\bfindings\"Q\n" +
 	"\rResumeRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\x04R\x06permit\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x18\n" +
-	"\avouched\x18\x04 \x03(\bR\avouched\"\x10\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x10\n" +
 	"\x0eResumeResponse*N\n" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +

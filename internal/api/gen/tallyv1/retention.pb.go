@@ -392,325 +392,6 @@ func (x *CheckCopyResponse) GetGivenUp() bool {
 	return false
 }
 
-type ReadCopyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	// Reads the roots of the packs before the node's log, and no entries.
-	Roots bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
-	// The range is of the numbers of runs of old references. The node reads those that its ledger needs.
-	Runs bool `protobuf:"varint,4,opt,name=runs,proto3" json:"runs,omitempty"`
-	// With runs: it reads the archive's copy of each run that it has a file of, and not its own.
-	Archived      bool `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadCopyRequest) Reset() {
-	*x = ReadCopyRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadCopyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadCopyRequest) ProtoMessage() {}
-
-func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
-func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ReadCopyRequest) GetFrom() uint64 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *ReadCopyRequest) GetTo() uint64 {
-	if x != nil {
-		return x.To
-	}
-	return 0
-}
-
-func (x *ReadCopyRequest) GetRoots() bool {
-	if x != nil {
-		return x.Roots
-	}
-	return false
-}
-
-func (x *ReadCopyRequest) GetRuns() bool {
-	if x != nil {
-		return x.Runs
-	}
-	return false
-}
-
-func (x *ReadCopyRequest) GetArchived() bool {
-	if x != nil {
-		return x.Archived
-	}
-	return false
-}
-
-// PackSubtree is the packs from n << height up to (n + 1) << height.
-type PackSubtree struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Height        uint32                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	N             uint64                 `protobuf:"varint,2,opt,name=n,proto3" json:"n,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PackSubtree) Reset() {
-	*x = PackSubtree{}
-	mi := &file_tally_v1_retention_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PackSubtree) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PackSubtree) ProtoMessage() {}
-
-func (x *PackSubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PackSubtree.ProtoReflect.Descriptor instead.
-func (*PackSubtree) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PackSubtree) GetHeight() uint32 {
-	if x != nil {
-		return x.Height
-	}
-	return 0
-}
-
-func (x *PackSubtree) GetN() uint64 {
-	if x != nil {
-		return x.N
-	}
-	return 0
-}
-
-type ReadCopyResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The entries from first up to next are sound. The log has none before first.
-	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	Next  uint64 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	// The node has no roots below these.
-	Holes []*PackSubtree `protobuf:"bytes,3,rep,name=holes,proto3" json:"holes,omitempty"`
-	// The runs that could not be read.
-	UnreadRuns    []uint64 `protobuf:"varint,4,rep,packed,name=unread_runs,json=unreadRuns,proto3" json:"unread_runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadCopyResponse) Reset() {
-	*x = ReadCopyResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadCopyResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadCopyResponse) ProtoMessage() {}
-
-func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadCopyResponse.ProtoReflect.Descriptor instead.
-func (*ReadCopyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ReadCopyResponse) GetFirst() uint64 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *ReadCopyResponse) GetNext() uint64 {
-	if x != nil {
-		return x.Next
-	}
-	return 0
-}
-
-func (x *ReadCopyResponse) GetHoles() []*PackSubtree {
-	if x != nil {
-		return x.Holes
-	}
-	return nil
-}
-
-func (x *ReadCopyResponse) GetUnreadRuns() []uint64 {
-	if x != nil {
-		return x.UnreadRuns
-	}
-	return nil
-}
-
-type DescribeVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DescribeVolumeRequest) Reset() {
-	*x = DescribeVolumeRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DescribeVolumeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DescribeVolumeRequest) ProtoMessage() {}
-
-func (x *DescribeVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DescribeVolumeRequest.ProtoReflect.Descriptor instead.
-func (*DescribeVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{8}
-}
-
-type DescribeVolumeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same for two nodes only if their data folders are on one file system of one running machine.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The node keeps the roots of the packs before this index.
-	RootsEnd uint64 `protobuf:"varint,2,opt,name=roots_end,json=rootsEnd,proto3" json:"roots_end,omitempty"`
-	// The archive's folder, if that lies on the same file system, or within the data folder.
-	Archive       string `protobuf:"bytes,3,opt,name=archive,proto3" json:"archive,omitempty"`
-	ArchiveWithin bool   `protobuf:"varint,4,opt,name=archive_within,json=archiveWithin,proto3" json:"archive_within,omitempty"`
-	// The node has, and needs, no run of old references from this number on.
-	RunsEnd       uint64 `protobuf:"varint,5,opt,name=runs_end,json=runsEnd,proto3" json:"runs_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DescribeVolumeResponse) Reset() {
-	*x = DescribeVolumeResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DescribeVolumeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DescribeVolumeResponse) ProtoMessage() {}
-
-func (x *DescribeVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DescribeVolumeResponse.ProtoReflect.Descriptor instead.
-func (*DescribeVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *DescribeVolumeResponse) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *DescribeVolumeResponse) GetRootsEnd() uint64 {
-	if x != nil {
-		return x.RootsEnd
-	}
-	return 0
-}
-
-func (x *DescribeVolumeResponse) GetArchive() string {
-	if x != nil {
-		return x.Archive
-	}
-	return ""
-}
-
-func (x *DescribeVolumeResponse) GetArchiveWithin() bool {
-	if x != nil {
-		return x.ArchiveWithin
-	}
-	return false
-}
-
-func (x *DescribeVolumeResponse) GetRunsEnd() uint64 {
-	if x != nil {
-		return x.RunsEnd
-	}
-	return 0
-}
-
 var File_tally_v1_retention_proto protoreflect.FileDescriptor
 
 const file_tally_v1_retention_proto_rawDesc = "" +
@@ -738,39 +419,15 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x19\n" +
-	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\"{\n" +
-	"\x0fReadCopyRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05roots\x18\x03 \x01(\bR\x05roots\x12\x12\n" +
-	"\x04runs\x18\x04 \x01(\bR\x04runs\x12\x1a\n" +
-	"\barchived\x18\x05 \x01(\bR\barchived\"3\n" +
-	"\vPackSubtree\x12\x16\n" +
-	"\x06height\x18\x01 \x01(\rR\x06height\x12\f\n" +
-	"\x01n\x18\x02 \x01(\x04R\x01n\"\x8a\x01\n" +
-	"\x10ReadCopyResponse\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\x12+\n" +
-	"\x05holes\x18\x03 \x03(\v2\x15.tally.v1.PackSubtreeR\x05holes\x12\x1f\n" +
-	"\vunread_runs\x18\x04 \x03(\x04R\n" +
-	"unreadRuns\"\x17\n" +
-	"\x15DescribeVolumeRequest\"\xa1\x01\n" +
-	"\x16DescribeVolumeResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1b\n" +
-	"\troots_end\x18\x02 \x01(\x04R\brootsEnd\x12\x18\n" +
-	"\aarchive\x18\x03 \x01(\tR\aarchive\x12%\n" +
-	"\x0earchive_within\x18\x04 \x01(\bR\rarchiveWithin\x12\x19\n" +
-	"\bruns_end\x18\x05 \x01(\x04R\arunsEnd*`\n" +
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUp*`\n" +
 	"\vCopyVerdict\x12\x1c\n" +
 	"\x18COPY_VERDICT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16COPY_VERDICT_SET_ASIDE\x10\x01\x12\x17\n" +
-	"\x13COPY_VERDICT_DELETE\x10\x022\xcd\x02\n" +
+	"\x13COPY_VERDICT_DELETE\x10\x022\xab\x01\n" +
 	"\x10RetentionService\x12L\n" +
 	"\n" +
 	"ListCopies\x12\x1b.tally.v1.ListCopiesRequest\x1a\x1c.tally.v1.ListCopiesResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x02\x12F\n" +
-	"\bReadCopy\x12\x19.tally.v1.ReadCopyRequest\x1a\x1a.tally.v1.ReadCopyResponse\"\x03\x90\x02\x02\x12X\n" +
-	"\x0eDescribeVolume\x12\x1f.tally.v1.DescribeVolumeRequest\x1a .tally.v1.DescribeVolumeResponse\"\x03\x90\x02\x01B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x02B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_retention_proto_rawDescOnce sync.Once
@@ -785,38 +442,28 @@ func file_tally_v1_retention_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_retention_proto_goTypes = []any{
-	(CopyVerdict)(0),               // 0: tally.v1.CopyVerdict
-	(*Copy)(nil),                   // 1: tally.v1.Copy
-	(*ListCopiesRequest)(nil),      // 2: tally.v1.ListCopiesRequest
-	(*ListCopiesResponse)(nil),     // 3: tally.v1.ListCopiesResponse
-	(*CheckCopyRequest)(nil),       // 4: tally.v1.CheckCopyRequest
-	(*CheckCopyResponse)(nil),      // 5: tally.v1.CheckCopyResponse
-	(*ReadCopyRequest)(nil),        // 6: tally.v1.ReadCopyRequest
-	(*PackSubtree)(nil),            // 7: tally.v1.PackSubtree
-	(*ReadCopyResponse)(nil),       // 8: tally.v1.ReadCopyResponse
-	(*DescribeVolumeRequest)(nil),  // 9: tally.v1.DescribeVolumeRequest
-	(*DescribeVolumeResponse)(nil), // 10: tally.v1.DescribeVolumeResponse
+	(CopyVerdict)(0),           // 0: tally.v1.CopyVerdict
+	(*Copy)(nil),               // 1: tally.v1.Copy
+	(*ListCopiesRequest)(nil),  // 2: tally.v1.ListCopiesRequest
+	(*ListCopiesResponse)(nil), // 3: tally.v1.ListCopiesResponse
+	(*CheckCopyRequest)(nil),   // 4: tally.v1.CheckCopyRequest
+	(*CheckCopyResponse)(nil),  // 5: tally.v1.CheckCopyResponse
 }
 var file_tally_v1_retention_proto_depIdxs = []int32{
-	1,  // 0: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
-	1,  // 1: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
-	0,  // 2: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
-	7,  // 3: tally.v1.ReadCopyResponse.holes:type_name -> tally.v1.PackSubtree
-	2,  // 4: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
-	4,  // 5: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
-	6,  // 6: tally.v1.RetentionService.ReadCopy:input_type -> tally.v1.ReadCopyRequest
-	9,  // 7: tally.v1.RetentionService.DescribeVolume:input_type -> tally.v1.DescribeVolumeRequest
-	3,  // 8: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
-	5,  // 9: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
-	8,  // 10: tally.v1.RetentionService.ReadCopy:output_type -> tally.v1.ReadCopyResponse
-	10, // 11: tally.v1.RetentionService.DescribeVolume:output_type -> tally.v1.DescribeVolumeResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	1, // 0: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
+	1, // 1: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
+	0, // 2: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
+	2, // 3: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
+	4, // 4: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
+	3, // 5: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
+	5, // 6: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_retention_proto_init() }
@@ -831,7 +478,7 @@ func file_tally_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_retention_proto_rawDesc), len(file_tally_v1_retention_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,10 +23,9 @@ func TestLossWithJitterIsNotTakenForCongestion(t *testing.T) {
 		path path
 		rate int
 	}{
-		"1% over 200 ms":    {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.01}, 1500e3},
-		"0.1% over 200 ms":  {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.001}, 2000e3},
-		"1% over 500 ms":    {path{trip: 500 * ms, jitter: 30 * ms, loss: 0.01}, 300e3},
-		"0.02% over 300 ms": {path{trip: 300 * ms, jitter: 20 * ms, loss: 0.0002}, 6500e3},
+		"1% over 200 ms":   {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.01}, 1500e3},
+		"0.1% over 200 ms": {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.001}, 2000e3},
+		"1% over 500 ms":   {path{trip: 500 * ms, jitter: 30 * ms, loss: 0.01}, 300e3},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {
@@ -56,25 +55,5 @@ func TestAQueueIsSeenAgainOnceAJitteryPathNarrows(t *testing.T) {
 	t.Logf("%.1f%% used, %d dropped", 100*used, a.out.overflowed-dropped)
 	if allowed := a.sender.trips.jitter.allowed; allowed > 0 || used < 0.9 {
 		t.Errorf("%v still passes for jitter, and %.0f%% is used", allowed, 100*used)
-	}
-}
-
-// For half a second something else takes most of the path, as a herd of learners does.
-func TestAJitteryPathIsSoonUsedAgainAfterItWasCrowded(t *testing.T) {
-	for _, jitter := range []time.Duration{4 * ms, 8 * ms, 20 * ms} {
-		t.Run(jitter.String(), func(t *testing.T) {
-			w, a := ready(t, path{trip: 22 * ms, jitter: jitter, mtu: 60000})
-			a.vote(voterRate, 7*time.Second)
-			w.run(time.Second)
-			a.out.rate, a.out.queue = 3e6, 50*ms
-			w.run(500 * ms)
-			a.out.rate = 0
-			w.run(4 * time.Second)
-			a.delays = nil
-			w.run(2 * time.Second)
-			if a.counts.Slowdowns == 0 || a.delay(1) > jitter+10*ms {
-				t.Errorf("after %d slowdowns and four seconds, a write still took %v", a.counts.Slowdowns, a.delay(1))
-			}
-		})
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 )
 
@@ -97,51 +97,4 @@ func TestCreateIsConditional(t *testing.T) {
 	if err := b.Create(t.Context(), "a", []byte("abc")); !errors.Is(err, bucket.ErrExists) {
 		t.Fatalf("a second write gave %v", err)
 	}
-}
-
-func TestABucketThatDemandsEncryptionGetsItsHeaders(t *testing.T) {
-	s3test.SetKeys(t)
-	const key = "arn:aws:kms:eu-central-1:123456789012:key/1"
-	mock := s3test.NewMock(t)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked := r.Header.Get("X-Amz-Server-Side-Encryption") == "aws:kms" && r.Header.Get("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id") == key
-		if asked != (r.Method == http.MethodPut) { // S3 refuses a read that has them.
-			s3test.Refuse(w, http.StatusForbidden, "AccessDenied")
-			return
-		}
-		mock.ServeHTTP(w, r)
-	}))
-	defer server.Close()
-	location := "s3://" + s3test.Bucket + "?endpoint=" + server.URL
-	if err := open(t, location).Create(t.Context(), "a", []byte("abc")); err == nil || !strings.Contains(err.Error(), "encryption=aws:kms") {
-		t.Errorf("with no option: %v", err)
-	}
-	b := open(t, location+"&encryption=aws:kms&kms_key="+key)
-	testkit.Must(t, errors.Join(b.Create(t.Context(), "a", []byte("abc")), b.Put(t.Context(), "a", []byte("abc"))))
-	logtest.Must(b.Get(t.Context(), "a", 0, 3))
-	for _, bad := range []string{"encryption=aes256", "kms_key=1", "encryption=AES256&kms_key=1", "addressing=virtual", "encryption=AES256&encryption=aws:kms"} {
-		if _, err := bucket.OpenVia(location+"&"+bad, nil); err == nil {
-			t.Errorf("%s is accepted", bad)
-		}
-	}
-	if _, err := bucket.Open("s3://" + s3test.Bucket + "/log&encryption=AES256?endpoint=" + server.URL); err == nil {
-		t.Error("an option is taken for a part of the prefix")
-	}
-}
-
-func TestAProxyLeadsToTheBucketsOwnHostAndNotToTheAgentOfItsKeys(t *testing.T) {
-	s3test.Isolate(t)
-	agent := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_, _ = fmt.Fprint(w, `{"AccessKeyId": "agent", "SecretAccessKey": "s"}`)
-	}))
-	defer agent.Close()
-	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", agent.URL)
-	_, server, _ := strings.Cut(s3test.NewMock(t).Location, "endpoint=http://")
-	proxy := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address != "logs.s3.invalid:80" {
-			return nil, errors.New("the proxy does not reach " + address)
-		}
-		return new(net.Dialer).DialContext(ctx, network, server)
-	}
-	testkit.Must(t, logtest.Must(bucket.OpenVia("s3://logs?endpoint=http://s3.invalid&addressing=host", proxy)).Put(t.Context(), "a", []byte("abc")))
 }

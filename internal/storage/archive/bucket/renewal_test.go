@@ -16,7 +16,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"tally/internal/storage/archive/s3test"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 )
 
 func TestAProfileIsReadAgainOnceItsKeysAreRefused(t *testing.T) {
@@ -39,13 +39,8 @@ func TestAProfileIsReadAgainOnceItsKeysAreRefused(t *testing.T) {
 	if b.Put(t.Context(), "a", []byte("abc")) == nil {
 		t.Fatal("the expired keys were taken")
 	}
-	unrefused := open(t, "s3://"+s3test.Bucket+"/archive?endpoint="+server.URL)
 	write("renewed")
 	testkit.Must(t, b.Put(t.Context(), "a", []byte("abc")))
-	testkit.Must(t, unrefused.Put(t.Context(), "b", []byte("abc")))
-	if got, err := b.Get(t.Context(), "b", 0, 9); string(got) != "abc" {
-		t.Errorf("a write that was repeated under the new keys stored %q: %v", got, err)
-	}
 }
 
 // Under HTTP/2 the next try would share the connection of one that was given up.

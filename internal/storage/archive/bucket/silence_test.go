@@ -75,7 +75,7 @@ func TestARequestIsGivenUpForSilenceAndNotForItsLength(t *testing.T) {
 				return nil, context.Cause(r.Context())
 			})
 			request, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, "/", bytes.NewReader(make([]byte, 100)))
-			response, err := watched{link, attemptTimeout}.Do(request)
+			response, err := watched{link, attemptTimeout, nil}.Do(request)
 			if err == nil {
 				err = response.Body.Close()
 			}

@@ -17,6 +17,7 @@ const slowestDrain = 16 << 10
 type watched struct {
 	client  aws.HTTPClient
 	silence time.Duration
+	refused func() // is told of answers that may mean bad keys
 }
 
 // silentError is a timeout, so the SDK tries again.
@@ -44,6 +45,9 @@ func (w watched) Do(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		end()
 		return nil, err
+	}
+	if response.StatusCode == http.StatusBadRequest || response.StatusCode == http.StatusForbidden {
+		w.refused()
 	}
 	timer.Reset(w.silence)
 	response.Body = moving{response.Body, func() { timer.Reset(w.silence) }, end}

@@ -24,7 +24,6 @@ type node struct {
 	place         int // of its seat, if it is a voter or a notary
 	notary        bool
 	folder, marks string
-	proxy         string // of a branch
 	host          *network.Host
 	disk          tracedisk.Control
 
@@ -60,9 +59,7 @@ func (r *Rig) start(n *node) {
 	} else if n.notary {
 		args[0] = "notary"
 	}
-	if n.Owner != "" {
-		args = r.branchArguments(n)
-	} else if r.hasSwitches(n) {
+	if r.hasSwitches(n) {
 		args = append(args, "--lab-disk", n.disk.Dir, "--lab-lie", n.lieFile())
 	}
 	n.service.Args, n.up = args, true

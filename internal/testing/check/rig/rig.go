@@ -46,11 +46,9 @@ type Plan struct {
 	Packets bool
 	// Notaries gives each voter one: from the start, or at the end of an upgrade.
 	Notaries bool
-	// Runs has the ledger keep old references on the voters' disks, where it would otherwise forget them within seconds.
-	Runs bool
 }
 
-// Rig is one cluster: three voters with any notaries, three full learners, a thin one and two branches.
+// Rig is one cluster: three voters with any notaries, three full learners and a thin one.
 type Rig struct {
 	Dir   string // holds the nodes' logs
 	Admin *record.Client
@@ -61,7 +59,6 @@ type Rig struct {
 	record          *record.Record
 	network         *network.Network
 	reservation     net.Listener
-	branches        []*node
 	background      sync.WaitGroup
 	stop            context.CancelFunc
 
@@ -101,7 +98,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	}
 	r.background.Go(func() {
 		for ctx.Err() == nil {
-			for _, n := range slices.Concat(r.present(), r.presentNotaries(), r.branches) {
+			for _, n := range slices.Concat(r.present(), r.presentNotaries()) {
 				r.supervise(n)
 			}
 			sleep(ctx, 100*time.Millisecond)
@@ -162,7 +159,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		return err
 	}
 	r.Admin, err = r.User("admin")
-	return errors.Join(err, r.addBranches())
+	return err
 }
 
 // newMachine puts a node whose folder exists on the network.
@@ -215,7 +212,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 func (r *Rig) Close() {
 	r.stop()
 	r.background.Wait()
-	for _, n := range slices.Concat(r.nodes, r.notaries, r.branches) {
+	for _, n := range slices.Concat(r.nodes, r.notaries) {
 		r.kill(n)
 		r.must(r.readLog(n))
 	}

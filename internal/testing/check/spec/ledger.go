@@ -106,21 +106,20 @@ type Ledger struct {
 	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
 	payers map[string]*payer
-	chains map[string]past[link]
 
 	// Of the entry that is being applied:
-	index       uint64
-	submitter   string
-	memoSize    int
-	lines       []record.Line
-	entry, ends uint64 // with leg and done, the fields of its result
-	leg, done   uint32
+	index     uint64
+	submitter string
+	memoSize  int
+	lines     []record.Line
+	entry     uint64 // with leg and done, the fields of its result
+	leg, done uint32
 }
 
 // NewLedger returns an empty ledger under rules 1.
 func NewLedger(issuer string) *Ledger {
 	return &Ledger{
-		issuer: issuer, chains: map[string]past[link]{}, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
+		issuer: issuer, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
 		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
 	}
@@ -166,7 +165,7 @@ type Outcome struct {
 
 // Apply takes the next entry.
 func (l *Ledger) Apply(e record.Entry) (o Outcome) {
-	l.index, l.submitter, l.lines, l.entry, l.leg, l.done, l.ends = e.Index, e.Submitter, nil, 0, 0, 0, 0
+	l.index, l.submitter, l.lines, l.entry, l.leg, l.done = e.Index, e.Submitter, nil, 0, 0, 0
 	switch e.Kind {
 	case record.KindCommand:
 		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
@@ -182,7 +181,6 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 	if l.secret != nil {
 		o.Lines = slices.SortedFunc(slices.Values(l.lines), func(a, b record.Line) int { return cmp.Compare(a.Account, b.Account) })
 		o.Stamp = l.stamp(e, o.Lines)
-		l.extendChains(e, o)
 	}
 	return o
 }
@@ -216,7 +214,7 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 	switch {
 	case !c.Plain:
 		result := codec{out: []byte{2, byte(code)}}
-		result.fields(&l.entry, &l.leg, &l.done, &l.ends)
+		result.fields(&l.entry, &l.leg, &l.done, new(uint64))
 		return code, result.out
 	case code != OK:
 		return code, []byte{1, byte(cmp.Or(plainCodes[code], code))}

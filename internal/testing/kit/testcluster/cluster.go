@@ -68,7 +68,6 @@ type Options struct {
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
 type Cluster struct {
 	Dir      string // as tally init makes it
-	RootDir  string // where the root key is, if the test has moved it out of Dir
 	Genesis  verify.Genesis
 	Voters   []*Node // the first three
 	Notaries []*Node // theirs, in the same order
@@ -204,11 +203,6 @@ func (c *Cluster) AddNode(name string, role pki.Roles) *Node {
 
 // PlanVoter returns a voter whose folder some command is going to make.
 func (c *Cluster) PlanVoter(name string) *Node { return c.newNode(name, pki.Voter) }
-
-// PlanNotary does the same for such a voter's notary.
-func (c *Cluster) PlanNotary(voter string) *Node {
-	return c.newNode(site.NotaryName(voter), pki.Notary)
-}
 
 // Reload takes up a new genesis in the admin's folder.
 func (c *Cluster) Reload() {

@@ -1,7 +1,6 @@
 package testcluster
 
 import (
-	"cmp"
 	"path/filepath"
 	"strings"
 
@@ -11,7 +10,7 @@ import (
 // Invite returns the token of a new name. The test must have run tally credentials delegate.
 func (c *Cluster) Invite(name string, flags ...string) string {
 	c.t.Helper()
-	return strings.TrimSpace(c.MustRun(append([]string{"credentials", "invite", name, "--dir", cmp.Or(c.RootDir, c.Dir)}, flags...)...))
+	return strings.TrimSpace(c.MustRun(append([]string{"credentials", "invite", name}, flags...)...))
 }
 
 // JoinNode enrols a learner or a candidate voter, in a folder apart from the operator's. It does not start the node.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,13 +19,12 @@ import (
 	"tally/internal/ops/operator"
 )
 
-// Node is one voter, learner, notary or branch.
+// Node is one voter, learner or notary.
 type Node struct {
 	Name, Address         string
 	Dir, DataDir, MarkDir string
 
 	role    pki.Roles
-	userDir string // of a branch
 	cluster *Cluster
 	process *child.Process // nil while it is meant to be down
 	logged  int            // the log's length when that process was started
@@ -35,9 +33,6 @@ type Node struct {
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
 
 func (n *Node) commandLine() []string {
-	if n.userDir != "" {
-		return []string{"branch", "--connection", n.userDir, "--data", n.DataDir, "--listen", n.Address}
-	}
 	args := []string{n.role.String(), "--config", n.Dir}
 	if n.role == pki.Notary {
 		return args
@@ -109,36 +104,19 @@ func (n *Node) Wait() error {
 	return process.Wait()
 }
 
-// AwaitVacant waits for the address of a node that has run in the test's own process. A child that another test is starting
-// has a copy of every socket for a moment.
-func (n *Node) AwaitVacant() {
-	for began := time.Now(); time.Since(began) < Patience; time.Sleep(5 * time.Millisecond) {
-		conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(context.Background(), "tcp", n.Address)
-		if err != nil {
-			return
-		}
-		_ = conn.Close() // Nothing was sent.
-	}
-}
-
 // PID is the id of the node's running process.
 func (n *Node) PID() int { return n.process.PID() }
 
-// Pause freezes the node.
+// Pause freezes the node, and returns once it is frozen. On a busy machine its threads run on for a while after the signal.
 func (n *Node) Pause() {
 	n.process.Signal(syscall.SIGSTOP)
-	AwaitFrozen(n.PID())
-}
-
-// AwaitFrozen waits for a process that was sent SIGSTOP. On a busy machine its threads run on for a while after the signal.
-func AwaitFrozen(pid int) {
-	for began := time.Now(); !frozen(pid) && time.Since(began) < 5*time.Second; { // A thread in a hung system call never stops.
+	for began := time.Now(); !n.frozen() && time.Since(began) < 5*time.Second; { // A thread in a hung system call never stops.
 		time.Sleep(time.Millisecond)
 	}
 }
 
-func frozen(pid int) bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is well formed.
+func (n *Node) frozen() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID())) // The pattern is well formed.
 	return !slices.ContainsFunc(threads, func(path string) bool {
 		status, _ := os.ReadFile(path) // A thread that has ended runs no more.
 		return awake.Match(status)

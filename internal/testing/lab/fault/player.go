@@ -123,8 +123,6 @@ func (p *player) prepare(e *play) func(context.Context) {
 		act = p.hold
 	case scenario.Replace:
 		act = p.replace
-	case scenario.Withhold:
-		act = p.withhold
 	default:
 		return p.prepareOnNodes(e)
 	}

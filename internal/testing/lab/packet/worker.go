@@ -28,8 +28,7 @@ const (
 type worker struct {
 	network  *Network
 	epoll    int
-	prompt   int      // the same for just the prompt ports
-	ports    sync.Map // by descriptor
+	hosts    sync.Map // by the descriptor of the port
 	events   [64]unix.EpollEvent
 	in       inbox
 	out      outbox
@@ -38,7 +37,6 @@ type worker struct {
 	runs     []run
 	// lastShort is when a frame last took a link too short to wait for the next look.
 	lastShort time.Duration
-	tenure    tenure
 	failed    atomic.Uint64
 	thread    int
 }
@@ -48,33 +46,26 @@ func newWorker(n *Network) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	prompt, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, errors.Join(err, unix.Close(epoll))
-	}
-	w := &worker{network: n, epoll: epoll, prompt: prompt, lastShort: -time.Second}
+	w := &worker{network: n, epoll: epoll, lastShort: -time.Second}
 	err = inside(n.hub, func() (err error) {
 		w.out.fd, err = packetSocket()
 		return err
 	})
 	if err != nil {
-		return nil, errors.Join(err, unix.Close(epoll), unix.Close(prompt))
+		return nil, errors.Join(err, unix.Close(epoll))
 	}
 	return w, nil
 }
 
-func (w *worker) serve(p *port) error {
-	w.ports.Store(int32(p.fd), p)
-	return p.join(w.epoll)
-}
-
-func (p *port) join(epoll int) error {
-	return unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, p.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.fd)})
+func (w *worker) serve(h *Host) error {
+	fd := int32(h.port.fd)
+	w.hosts.Store(fd, h)
+	return unix.EpollCtl(w.epoll, unix.EPOLL_CTL_ADD, h.port.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: fd})
 }
 
 func (w *worker) close() {
 	w.out.close()
-	_, _ = unix.Close(w.epoll), unix.Close(w.prompt)
+	_ = unix.Close(w.epoll)
 }
 
 func (w *worker) run(started func()) {
@@ -86,20 +77,18 @@ func (w *worker) run(started func()) {
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 	w.thread = unix.Gettid()
-	allWorkers.Add(1)
-	defer allWorkers.Add(-1)
 	started()
 	for !w.network.closed.Load() {
 		w.deliver()
 		ready := w.ready()
 		more := len(ready) == len(w.events)
 		for _, event := range ready {
-			p, _ := w.ports.Load(event.Fd)
-			more = w.receive(p.(*port)) || more
+			h, _ := w.hosts.Load(event.Fd)
+			more = w.receive(h.(*Host)) || more
 			w.deliver()
 		}
-		if tenure := w.tenure.renew(w.network.now()); !more {
-			w.sleep(tenure)
+		if !more {
+			w.sleep()
 		}
 	}
 }
@@ -114,8 +103,8 @@ func (w *worker) ready() []unix.EpollEvent {
 }
 
 // receive schedules one batch from a host, and says whether more may be waiting.
-func (w *worker) receive(from *port) bool {
-	n, err := w.in.fill(from)
+func (w *worker) receive(from *Host) bool {
+	n, err := w.in.fill(from.port)
 	if err != nil {
 		w.failed.Add(1)
 	}
@@ -133,17 +122,14 @@ func (w *worker) receive(from *port) bool {
 	return n == batch
 }
 
-func (w *worker) carry(from *port, to *Host, f *frame, sent time.Duration) {
-	from.host.sent.Add(int64(len(f.data) - f.payload + f.packets*(f.payload-ipStart)))
-	w.tenure.lastFrame = sent
+func (w *worker) carry(from, to *Host, f *frame, sent time.Duration) {
+	from.sent.Add(int64(len(f.data) - f.payload + f.packets*(f.payload-ipStart)))
 	l := from.lineTo(to)
 	if version := w.network.version.Load(); l.version != version {
-		l.link, l.version = w.network.config.Link(from.host.address, to.address), version
+		l.link, l.version = w.network.config.Link(from.address, to.address), version
 	}
 	if l.link.Delay < 2*lookEvery {
-		if w.lastShort = sent; !from.prompt.Load() {
-			from.prompt.Store(from.join(w.prompt) == nil)
-		}
+		w.lastShort = sent
 	}
 	w.runs = l.carry(w.runs[:0], f, sent)
 	w.hold(f, to, l.link.Downlink)
@@ -194,12 +180,9 @@ func (w *worker) queueAtReceiver(p *parcel) {
 }
 
 // sleep ends early on a signal or an error, which does no harm.
-func (w *worker) sleep(tenure time.Duration) {
+func (w *worker) sleep() {
 	arrivals := []unix.PollFd{{Fd: int32(w.epoll), Events: unix.POLLIN}}
-	if len(w.schedule.waiting) == 0 && tenure > 0 {
-		nap(arrivals, len(arrivals), tenure)
-		return
-	} else if len(w.schedule.waiting) == 0 {
+	if len(w.schedule.waiting) == 0 {
 		_, _ = unix.Poll(arrivals, int(idleSleep.Milliseconds()))
 		return
 	}
@@ -209,14 +192,9 @@ func (w *worker) sleep(tenure time.Duration) {
 		return
 	}
 	if now-w.lastShort < time.Second {
-		watched, arrivals[0].Fd = len(arrivals), int32(w.prompt)
+		watched = len(arrivals)
 	}
-	nap(arrivals, watched, min(max(wait, shortestSleep), lookEvery))
-}
-
-// nap ends early when one of the first few descriptors is ready.
-func nap(arrivals []unix.PollFd, watched int, length time.Duration) {
-	timeout := unix.NsecToTimespec(int64(length))
+	timeout := unix.NsecToTimespec(int64(min(max(wait, shortestSleep), lookEvery)))
 	// The call is raw because the Go runtime spends more on watching short sleeps than the packets cost.
 	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&arrivals[0])), uintptr(watched), uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
 }

@@ -29,11 +29,6 @@ const (
 	RetentionServiceListCopiesProcedure = "/tally.v1.RetentionService/ListCopies"
 	// RetentionServiceCheckCopyProcedure is the procedure name of the RetentionService's CheckCopy RPC.
 	RetentionServiceCheckCopyProcedure = "/tally.v1.RetentionService/CheckCopy"
-	// RetentionServiceReadCopyProcedure is the procedure name of the RetentionService's ReadCopy RPC.
-	RetentionServiceReadCopyProcedure = "/tally.v1.RetentionService/ReadCopy"
-	// RetentionServiceDescribeVolumeProcedure is the procedure name of the RetentionService's
-	// DescribeVolume RPC.
-	RetentionServiceDescribeVolumeProcedure = "/tally.v1.RetentionService/DescribeVolume"
 )
 
 var (
@@ -53,22 +48,6 @@ var (
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
-	retentionServiceReadCopySpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType:       connect.StreamTypeUnary,
-			Schema:           tallyv1.File_tally_v1_retention_proto.Services().ByName("RetentionService").Methods().ByName("ReadCopy"),
-			Procedure:        RetentionServiceReadCopyProcedure,
-			IdempotencyLevel: connect.IdempotencyIdempotent,
-		}
-	})
-	retentionServiceDescribeVolumeSpec = sync.OnceValue(func() connect.Spec {
-		return connect.Spec{
-			StreamType:       connect.StreamTypeUnary,
-			Schema:           tallyv1.File_tally_v1_retention_proto.Services().ByName("RetentionService").Methods().ByName("DescribeVolume"),
-			Procedure:        RetentionServiceDescribeVolumeProcedure,
-			IdempotencyLevel: connect.IdempotencyNoSideEffects,
-		}
-	})
 )
 
 // RetentionServiceClient is a client for the tally.v1.RetentionService service.
@@ -77,10 +56,6 @@ type RetentionServiceClient interface {
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
 	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
-	// ReadCopy has the node read the next part of a range from its own disk. It mends what is damaged. Nodes may call it too.
-	ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error)
-	// DescribeVolume says what else the node's disk holds. Nodes may call it too.
-	DescribeVolume(context.Context, *tallyv1.DescribeVolumeRequest) (*tallyv1.DescribeVolumeResponse, error)
 }
 
 // NewRetentionServiceClient constructs a client for the tally.v1.RetentionService service. Multiple
@@ -95,10 +70,6 @@ type RetentionServiceHandler interface {
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
 	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
-	// ReadCopy has the node read the next part of a range from its own disk. It mends what is damaged. Nodes may call it too.
-	ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error)
-	// DescribeVolume says what else the node's disk holds. Nodes may call it too.
-	DescribeVolume(context.Context, *tallyv1.DescribeVolumeRequest) (*tallyv1.DescribeVolumeResponse, error)
 }
 
 // RegisterRetentionServiceHandler registers svc as the tally.v1.RetentionService implementation on
@@ -108,8 +79,6 @@ func RegisterRetentionServiceHandler(server *connect.Server, svc RetentionServic
 	server.Register(
 		connect.Method{Spec: retentionServiceListCopiesSpec(), Handler: adapter.listCopies},
 		connect.Method{Spec: retentionServiceCheckCopySpec(), Handler: adapter.checkCopy},
-		connect.Method{Spec: retentionServiceReadCopySpec(), Handler: adapter.readCopy},
-		connect.Method{Spec: retentionServiceDescribeVolumeSpec(), Handler: adapter.describeVolume},
 	)
 }
 
@@ -122,14 +91,6 @@ func (UnimplementedRetentionServiceHandler) ListCopies(context.Context, *tallyv1
 
 func (UnimplementedRetentionServiceHandler) CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.CheckCopy is not implemented")
-}
-
-func (UnimplementedRetentionServiceHandler) ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.ReadCopy is not implemented")
-}
-
-func (UnimplementedRetentionServiceHandler) DescribeVolume(context.Context, *tallyv1.DescribeVolumeRequest) (*tallyv1.DescribeVolumeResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.DescribeVolume is not implemented")
 }
 
 type retentionServiceClient struct {
@@ -147,22 +108,6 @@ func (c *retentionServiceClient) ListCopies(ctx context.Context, req *tallyv1.Li
 func (c *retentionServiceClient) CheckCopy(ctx context.Context, req *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error) {
 	var res tallyv1.CheckCopyResponse
 	if err := c.client.CallUnary(ctx, retentionServiceCheckCopySpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *retentionServiceClient) ReadCopy(ctx context.Context, req *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
-	var res tallyv1.ReadCopyResponse
-	if err := c.client.CallUnary(ctx, retentionServiceReadCopySpec(), req, &res); err != nil {
-		return nil, err
-	}
-	return &res, nil
-}
-
-func (c *retentionServiceClient) DescribeVolume(ctx context.Context, req *tallyv1.DescribeVolumeRequest) (*tallyv1.DescribeVolumeResponse, error) {
-	var res tallyv1.DescribeVolumeResponse
-	if err := c.client.CallUnary(ctx, retentionServiceDescribeVolumeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -188,30 +133,6 @@ func (h retentionServiceHandler) checkCopy(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.CheckCopy(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h retentionServiceHandler) readCopy(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req tallyv1.ReadCopyRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.ReadCopy(ctx, &req)
-	if err != nil {
-		return err
-	}
-	return stream.Send(res)
-}
-
-func (h retentionServiceHandler) describeVolume(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-	var req tallyv1.DescribeVolumeRequest
-	if err := stream.Receive(&req); err != nil {
-		return err
-	}
-	res, err := h.svc.DescribeVolume(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,2 +1,0 @@
-/** Pays, reads balances and follows movements, and verifies every answer. Start at {@link tally.client.Tally}. */
-package tally.client;

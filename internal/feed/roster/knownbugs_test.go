@@ -1,0 +1,38 @@
+//go:build knownbugs
+
+package roster
+
+import (
+	"testing"
+	"time"
+
+	"tally/internal/testing/knownbugs"
+)
+
+func TestASlowRelayCannotEndItsPenaltyByGoingAway(t *testing.T) {
+	o := newOffice(30)
+	slow := o.Members[10]
+	o.complainOf(slow.Name, false)
+	o.follow(time.Minute)
+	o.dead[slow.Name] = true
+	o.follow(2 * Silence)
+	clear(o.dead)
+	o.Asked(o.now, slow)
+	if o.follow(3 * Silence); len(o.with(Relay)) == 30 {
+		knownbugs.Show(t, "it is a relay again, with eight minutes of its penalty left")
+	}
+}
+
+func TestARelayThatReturnsBeforeItIsAwayIsNotSlow(t *testing.T) {
+	o := newOffice(30)
+	stopped := o.Members[10]
+	o.follow(time.Second)
+	o.dead[stopped.Name] = true
+	o.follow(Silence - time.Second)
+	o.complainOf(stopped.Name, false)
+	o.follow(time.Second)
+	clear(o.dead)
+	if o.follow(time.Minute); len(o.with(Relay)) != 30 {
+		knownbugs.Show(t, "a minute after its return it is still slow")
+	}
+}
