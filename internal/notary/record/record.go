@@ -2,7 +2,8 @@
 //
 // The file has two pages, which take the values in turn. A write never touches the newest durable value, so a power cut
 // leaves that one or the next. Each sector of a page holds the same version, sequence number, value and CRC-32C, so one
-// that rots does not bring an older value back. The file never changes its size, so a sync has no metadata to write.
+// that rots does not bring an older value back. A power cut leaves each sector old or new, so a page with no sound sector
+// is damage, and may have held the newest value. The file never changes its size, so a sync has no metadata to write.
 package record
 
 import (
@@ -27,7 +28,7 @@ const (
 	MaxValue = summed - 1 - 8 - 4
 )
 
-// ErrDamaged means that the file holds no value that was saved.
+// ErrDamaged means that the file may have lost the last value that was saved.
 var ErrDamaged = errors.New("it is damaged")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -82,7 +83,9 @@ func (r *Record) load() (value []byte, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for sector := range slices.Chunk(pages, sectorSize) {
+	var sound [2]bool // by page
+	copies := map[uint64]int{}
+	for i, sector := range slices.Collect(slices.Chunk(pages, sectorSize)) {
 		if crc32.Checksum(sector[:summed], castagnoli) != binary.BigEndian.Uint32(sector[summed:]) {
 			continue
 		}
@@ -92,12 +95,18 @@ func (r *Record) load() (value []byte, _ error) {
 		if err := in.Err(); err != nil {
 			return nil, err
 		}
-		if sequence > r.sequence {
+		sound[i*sectorSize/pageSize] = true
+		if copies[sequence]++; sequence > r.sequence {
 			r.sequence, value = sequence, held
 		}
 	}
-	if r.sequence == 0 {
+	isNew := r.sequence == 1 && slices.Max(pages[:pageSize]) == 0
+	if !isNew && sound != [2]bool{true, true} {
 		return nil, ErrDamaged
+	}
+	// Or the next value's page could be wiped, and the file pass for new; or the only sector of a torn write could rot.
+	if isNew || copies[r.sequence] < pageSize/sectorSize {
+		return value, r.Save(value)
 	}
 	return value, nil
 }

@@ -117,11 +117,51 @@ func TestDamageNeverBringsAnOlderValueBack(t *testing.T) {
 	}
 }
 
-func TestTheFormatIsPinned(t *testing.T) {
+func overwrite(mem *disk.Mem, offset int64, data []byte) {
+	logtest.Must(logtest.Must(mem.OpenFile(path, os.O_RDWR)).WriteAt(data, offset))
+}
+
+func TestALostPageNeverBringsAnOlderValueBack(t *testing.T) {
 	t.Parallel()
 	mem := created(t)
 	r, _ := open(t, mem)
-	testkit.Must(t, errors.Join(r.Save([]byte("one")), r.Save([]byte("two"))))
+	for n := 1; n < 5; n++ {
+		testkit.Must(t, r.Save(valueOf(n)))
+		for _, filler := range []byte{0, 0xee} {
+			for page := range int64(2) {
+				rotten := mem.Clone()
+				overwrite(rotten, page*4096, bytes.Repeat([]byte{filler}, 4096))
+				if _, value, err := record.Open(rotten, path); !errors.Is(err, record.ErrDamaged) && !bytes.Equal(value, valueOf(n)) {
+					t.Errorf("after save %d, with page %d full of %x, it holds %.4x: %v", n, page, filler, value, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAValueThatATornWriteLeftOutlastsItsOnlySector(t *testing.T) {
+	t.Parallel()
+	mem := created(t)
+	r, _ := open(t, mem)
+	testkit.Must(t, r.Save(valueOf(1)))
+	torn := mem.Clone()
+	testkit.Must(t, r.Save(valueOf(2)))
+	file := logtest.Must(disk.ReadFile(mem, path))
+	at := int64(bytes.Index(file, valueOf(2))) &^ 511
+	overwrite(torn, at, file[at:at+512])
+	_, shown := open(t, torn)
+	overwrite(torn, at, []byte("rot"))
+	if _, kept := open(t, torn); !bytes.Equal(shown, kept) {
+		t.Errorf("it showed %.4x, and then %.4x", shown, kept)
+	}
+}
+
+func TestTheFormatIsPinned(t *testing.T) {
+	t.Parallel()
+	mem := disk.NewMem()
+	testkit.Must(t, record.Create(mem, path, []byte("one")))
+	r, _ := open(t, mem)
+	testkit.Must(t, r.Save([]byte("two")))
 	file := logtest.Must(disk.ReadFile(mem, path))
 	if got := fmt.Sprintf("%x %x %.8x", file[:16], file[4096:4112], sha256.Sum256(file)); got != "010000000000000002000000036f6e65 0100000000000000030000000374776f 9303b24c2f7f62d9" {
 		t.Error(got)

@@ -102,8 +102,11 @@ func lock(fsys disk.FS, dir string) (*Registry, error) {
 }
 
 func orLost(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged) || disk.IsUnreadable(err) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged) {
 		return fmt.Errorf("%w: %w", ErrLost, err)
+	} else if disk.IsUnreadable(err) {
+		return fmt.Errorf("the disk failed, and the notary's data may be sound; try again, and if this lasts after the "+
+			"file system has been mounted again, move the data folder away and run tally notary reset: %w", err)
 	}
 	return err
 }
@@ -115,6 +118,9 @@ func (r *Registry) pathOf(id notary.RecordID) string {
 }
 
 func (r *Registry) load() error {
+	if err := disk.SyncTree(r.fs, r.dir); err != nil {
+		return orLost(err)
+	}
 	var count int
 	err := r.read(r.path(headName), func(in *wire.Reader) {
 		in.Fill(r.state.ID[:])
@@ -131,10 +137,6 @@ func (r *Registry) load() error {
 }
 
 func (r *Registry) loadRecords() error {
-	// An earlier process may have ended before a new record's name was durable.
-	if err := r.fs.SyncDir(r.path(recordsDir)); err != nil {
-		return err
-	}
 	files, err := r.fs.List(r.path(recordsDir))
 	for _, file := range files {
 		if strings.HasSuffix(file.Name, disk.TempSuffix) {

@@ -11,6 +11,7 @@ import (
 	"tally/internal/notary/record"
 	"tally/internal/notary/registry"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -124,6 +125,29 @@ func TestARegistryThatLacksAnythingOpensOnlyUnderANewID(t *testing.T) {
 			mustFind(t, logtest.Must(registry.Open(mem, dir)), advance(binding, 0, 1), notary.Unknown)
 		}
 	}
+}
+
+func TestAResetDuringAReadErrorDeletesNothing(t *testing.T) {
+	t.Parallel()
+	mem, r, binding := started(t)
+	testkit.Must(t, r.Close())
+	faulty := disktest.Wrap(mem)
+	faulty.Set(disktest.Failing("read", dir))
+	_, opening := registry.Open(faulty, dir)
+	for _, err := range []error{opening, registry.Create(faulty, dir)} {
+		if !errors.Is(err, syscall.EIO) || errors.Is(err, registry.ErrLost) {
+			t.Errorf("got %v", err)
+		}
+	}
+	mustFind(t, logtest.Must(registry.Open(mem, dir)), advance(binding, 0, 0), notary.Stale)
+}
+
+func TestARegistryThatWasJustMovedOutlastsAPowerCut(t *testing.T) {
+	t.Parallel()
+	mem, _, binding := started(t)
+	moved := logtest.Must(disktest.CopyUnsynced(mem, dir))
+	logtest.Must(registry.Open(moved, dir))
+	mustFind(t, logtest.Must(registry.Open(moved.Crash(nil), dir)), advance(binding, 0, 0), notary.Stale)
 }
 
 func TestTheFormatIsPinned(t *testing.T) {

@@ -67,6 +67,8 @@ type Info struct {
 	Size  int64
 	Holes int64 // the bytes of Size that take no room
 	IsDir bool
+	// Special is the type of what is neither a file nor a folder, such as a link.
+	Special fs.FileMode
 }
 
 // Space is a file system's room.
@@ -86,6 +88,8 @@ func IsLost(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
 }
 
-// IsUnreadable reports a read error of the device. The bytes may be sound, so it is no reason to delete anything,
-// but writing a verified copy over them can mend a bad sector.
-func IsUnreadable(err error) bool { return errors.Is(err, syscall.EIO) }
+// IsUnreadable reports a read error of the device or its file system. The bytes may be sound, so it is no reason to
+// delete anything, but writing a verified copy over them can mend a bad sector.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errCorrupted)
+}

@@ -76,7 +76,7 @@ func (OS) List(dir string) ([]Info, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		list = append(list, Info{Name: e.Name(), Size: info.Size(), Holes: holesIn(info), IsDir: e.IsDir()})
+		list = append(list, Info{Name: e.Name(), Size: info.Size(), Holes: holesIn(info), IsDir: e.IsDir(), Special: e.Type() &^ fs.ModeDir})
 	}
 	return list, nil
 }

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// errCorrupted is how ext4 and XFS report damage to their own structures.
+const errCorrupted = unix.EUCLEAN
+
 // Sync leaves out the modification time, which would cost a journal commit each time.
 func (f osFile) Sync() error {
 	return f.control("sync", unix.Fdatasync)

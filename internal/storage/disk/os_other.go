@@ -2,7 +2,12 @@
 
 package disk
 
-import "os"
+import (
+	"os"
+	"syscall"
+)
+
+const errCorrupted = syscall.EIO
 
 // WriteOut leaves the work to a later Sync.
 func WriteOut(*os.File, int64, int64) error { return nil }

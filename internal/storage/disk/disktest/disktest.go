@@ -4,13 +4,25 @@ package disktest
 import (
 	"io"
 	"io/fs"
+	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"tally/internal/storage/disk"
 )
 
 // Fault is asked before each call that can fail. If it returns an error, the call gives that and does nothing.
 type Fault func(op, name string) error
+
+// Failing gives EIO for one kind of call, on the names that contain a text.
+func Failing(op, text string) Fault {
+	return func(called, name string) error {
+		if called == op && strings.Contains(name, text) {
+			return syscall.EIO
+		}
+		return nil
+	}
+}
 
 // Faulty is a file system with a Fault.
 type Faulty struct {
