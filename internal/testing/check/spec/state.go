@@ -36,7 +36,7 @@ type facts struct {
 }
 
 // NewestVersion is the ledger's in a new cluster, and after an upgrade.
-const NewestVersion = 4
+const NewestVersion = 5
 
 // Version is the one that the log has put in force.
 func (l *Ledger) Version() uint64 { return l.version }

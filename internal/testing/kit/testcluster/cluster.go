@@ -63,6 +63,8 @@ type Options struct {
 	SecondRules bool
 	// ThirdRules gives it a genesis like one of 9981875a, so that it runs rules 3 until its upgrade is finished.
 	ThirdRules bool
+	// FourthRules gives it a genesis like one of e0dc65d7, so that it runs rules 4 until its upgrade is finished.
+	FourthRules bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -128,6 +130,8 @@ func New(t testing.TB, options Options) *Cluster {
 		c.setNonce("rules 2\n")
 	case options.ThirdRules:
 		c.setNonce("rules 2\nrules 3\n")
+	case options.FourthRules:
+		c.setNonce("rules 2\nrules 3\nand 4\n")
 	}
 	t.Cleanup(c.end)
 	return c
