@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -29,44 +28,19 @@ func (s session) sender(path, batch string) *exec.Cmd {
 	return run
 }
 
-// during starts a sender, and calls then as soon as account 2 has moved or the sender has ended. It returns the sender's exit code.
-func (s session) during(sender *exec.Cmd, then func()) int {
-	admin := s.Client("admin")
-	defer admin.Close()
-	before, _ := admin.Balance(s.Context(), 2, client.Freshness{Barrier: true})
-	testkit.Must(s.t, sender.Start())
-	ended := make(chan int, 1)
-	go func() {
-		_ = sender.Wait() // Its exit code says more.
-		ended <- sender.ProcessState.ExitCode()
-	}()
-	for len(ended) == 0 {
-		if now, err := admin.Balance(s.Context(), 2, client.Freshness{}); err == nil && now.Balance > before.Balance {
-			break
-		}
-		time.Sleep(time.Millisecond)
-	}
-	then()
-	return <-ended
-}
-
-func (s session) killDuring(sender *exec.Cmd) {
-	s.during(sender, func() { _ = sender.Process.Kill() }) // It may have ended.
-}
-
 func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	const pairs = 20_000
 	text := transferLine(9, 1, 1) + payments(pairs)
 	first := s.sender(s.write("payments", text), "may")
-	if code := s.during(first, func() { _ = first.Process.Signal(os.Interrupt) }); code != 3 && code != 4 {
+	s.during(func() { testkit.Must(t, first.Process.Signal(os.Interrupt)) }, first)
+	if code := exitCode(first); code != 3 && code != 4 {
 		t.Errorf("an interrupted run exits %d", code)
 	}
 	// Copies stand for other machines.
-	var rivals sync.WaitGroup
-	rivals.Go(func() { s.Run("bulk", s.write("rival", text), "--batch", "may") })
-	s.during(s.sender(s.write("copy", text), "may"), s.Voters[0].Kill)
-	rivals.Wait()
+	one, other := s.sender(s.write("copy", text), "may"), s.sender(s.write("rival", text), "may")
+	s.during(s.Voters[0].Kill, one, other)
+	t.Logf("the rivals exit %d and %d", exitCode(one), exitCode(other))
 	var summary bulk.Summary
 	out := s.Run("bulk", s.write("payments", text), "--batch", "may", "--json")
 	err := json.Unmarshal([]byte(out.Stdout), &summary)
@@ -100,21 +74,15 @@ func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing
 	for round, voter := range slices.Concat(s.Voters, s.Voters[:1]) {
 		addBills(2000)
 		one, other := s.sender(save("one"), "may"), s.sender(save("other"), "may")
-		testkit.Must(t, other.Start())
-		s.during(one, func() {
-			if round%2 == 0 {
-				voter.Kill()
-				defer voter.AwaitReady()
-				defer voter.Start()
-			} else {
-				voter.Pause()
-				defer voter.Resume()
-			}
-			time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
-			_ = one.Process.Kill() // Either may have ended.
-			_ = other.Process.Kill()
-		})
-		_ = other.Wait()
+		fault, mend := voter.Pause, voter.Resume
+		if round%2 == 0 {
+			fault, mend = voter.Kill, func() { voter.Start(); voter.AwaitReady() }
+		}
+		s.during(fault, one, other)
+		time.Sleep(time.Duration(random.IntN(200)) * time.Millisecond)
+		testkit.Must(t, errors.Join(one.Process.Kill(), other.Process.Kill()))
+		mend()
+		t.Logf("the senders exit %d and %d", exitCode(one), exitCode(other))
 		s.want(4, "nothing was sent", "bulk", save("doubled"), "--batch", "may-again")
 	}
 	resaved := strings.ReplaceAll(s.read(save("pay")), ",0", ",")

@@ -150,6 +150,9 @@ func TestFilesOfTheLastReleaseAreNotPaidAgain(t *testing.T) {
 	s.killDuring(old("bulk", long, "--batch", "long"))
 	s.MustRun("upgrade", "finish")
 	paid := logtest.Must(strconv.Atoi(s.field("balance", "balance", "2")))
+	if paid == 0 || paid == 100_000 {
+		t.Fatalf("the sender was not killed in the middle of its file: %d lines are paid", paid)
+	}
 
 	for _, path := range []string{nameless, named, s.write("notes elsewhere", notes), long} {
 		s.MustFail(4, []string{"bulk", path, "--batch", "may"}, "by an earlier release", "--again")

@@ -107,16 +107,21 @@ func (n *Node) Wait() error {
 // PID is the id of the node's running process.
 func (n *Node) PID() int { return n.process.PID() }
 
-// Pause freezes the node, and returns once it is frozen. On a busy machine its threads run on for a while after the signal.
+// Pause freezes the node, and returns once it is frozen.
 func (n *Node) Pause() {
 	n.process.Signal(syscall.SIGSTOP)
-	for began := time.Now(); !n.frozen() && time.Since(began) < 5*time.Second; { // A thread in a hung system call never stops.
+	AwaitFrozen(n.PID())
+}
+
+// AwaitFrozen waits for a process that was sent SIGSTOP. On a busy machine its threads run on for a while after the signal.
+func AwaitFrozen(pid int) {
+	for began := time.Now(); !frozen(pid) && time.Since(began) < 5*time.Second; { // A thread in a hung system call never stops.
 		time.Sleep(time.Millisecond)
 	}
 }
 
-func (n *Node) frozen() bool {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", n.PID())) // The pattern is well formed.
+func frozen(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // The pattern is well formed.
 	return !slices.ContainsFunc(threads, func(path string) bool {
 		status, _ := os.ReadFile(path) // A thread that has ended runs no more.
 		return awake.Match(status)
