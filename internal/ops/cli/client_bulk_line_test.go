@@ -65,11 +65,8 @@ func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
 	defer sender.Close()
 	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(text), bulkfile.Format{})), Batch: "may", Patience: patience}
 	summary, err := job.Run(s.Context())
-	if silence := line.hear(); err != nil && silence >= patience {
-		t.Skipf("the machine stalled for %v, so the job was right to give up: %v", silence, err)
-	}
 	if err != nil || summary.Booked != summary.Commands {
-		t.Errorf("%d of %d lines are booked: %v", summary.Booked, summary.Commands, err)
+		t.Errorf("%d of %d lines are booked, and the longest silence was %v: %v", summary.Booked, summary.Commands, line.hear(), err)
 	}
 }
 
@@ -84,7 +81,9 @@ func TestReceiptsComeInResponsesThatASlowLineCarriesInTime(t *testing.T) {
 
 func TestAFileGoesOnWhileOneResponseIsArriving(t *testing.T) {
 	testkit.Slow(t)
-	wantPaidSlowly(t, 100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
+	s := startAlone(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	s.wantPaidSlowly(100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
 }
 
 func TestAFileWaitsForHistoriesThatAreStillArriving(t *testing.T) {

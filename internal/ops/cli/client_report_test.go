@@ -81,7 +81,7 @@ func TestJSONShowsFieldsAndHidesNothing(t *testing.T) {
 
 // GNU timeout signals the process, and then its group.
 func TestASignalThatComesTwiceAtOnceLetsASubmitReport(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
+	s := startAlone(t, testcluster.Options{})
 	for _, voter := range s.Voters {
 		voter.Pause()
 	}
@@ -108,10 +108,8 @@ func TestASignalThatComesTwiceAtOnceLetsASubmitReport(t *testing.T) {
 	took := time.Since(began)
 	said := bytes.ReplaceAll(logtest.Must(io.ReadAll(reader)), []byte{0}, nil)
 	testkit.Must(t, <-filled)
-	if err := submit.Wait(); took >= time.Second {
-		t.Skipf("the machine stalled, and the signals were %v apart", took)
-	} else if submit.ProcessState.ExitCode() != 3 || len(said) == 0 {
-		t.Errorf("it ended with %v, and said %q", err, said)
+	if err := submit.Wait(); submit.ProcessState.ExitCode() != 3 || len(said) == 0 {
+		t.Errorf("after five signals in %v it ended with %v, and said %q", took, err, said)
 	}
 }
 

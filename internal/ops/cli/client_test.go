@@ -26,6 +26,12 @@ type session struct {
 func startSession(t *testing.T, options testcluster.Options) session {
 	t.Helper()
 	t.Parallel()
+	return startAlone(t, options)
+}
+
+// startAlone is for a test of one of the product's own limits of time. No other test of the package runs beside it.
+func startAlone(t *testing.T, options testcluster.Options) session {
+	t.Helper()
 	s := session{testcluster.Start(t, options), t, t.TempDir()}
 	s.MustRun("open", "1", "--issuing")
 	return s
