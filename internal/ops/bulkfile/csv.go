@@ -72,7 +72,6 @@ func checkTitles(titles []byte, separator rune, width int) error {
 type sheet struct {
 	table
 	*builder
-	split     splitAmounts
 	currency  string                 // the sign that its amounts have had
 	cycle     *tallyv1.LedgerCommand // the legs so far
 	cycleLine int
@@ -112,7 +111,6 @@ func readCSV(in *bufio.Reader, start []byte, format Format, b *builder) error {
 	if err := decodeAhead(next, s.decode, s.take); err != nil {
 		return err
 	}
-	b.doubt = cmp.Or(s.split.doubt(), b.doubt)
 	return s.endCycle()
 }
 
@@ -134,11 +132,10 @@ func (s *sheet) take(r *row) error {
 	if err := s.addRow(r); err != nil {
 		return err
 	}
-	s.watchAmount(r.number, r.cells, r.text)
-	if !bytes.HasSuffix(r.text, []byte("\n")) {
-		s.doubt = lineError(r.number, s.checkLast(r.cells, r.text))
+	if err := s.weigh(r.number, r.doubt); err != nil || bytes.HasSuffix(r.text, []byte("\n")) {
+		return err
 	}
-	return nil
+	return s.weigh(r.number, s.doubtEnd(r))
 }
 
 func (s *sheet) checkSigns(cells []string) error {

@@ -247,15 +247,51 @@ func TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart(t *testing.T) {
 		{reference + "100,101,250,99\n100,101,7\n100,102,1,200\n", Format{}, "line 4: its amount could be"},
 		{"from,to,amount,reference,date,memo\n100,102,1,200,,\n", Format{}, "line 2: its amount could be"},
 		{memo + "100,102,1,200\n", Format{Total: "1200"}, "add up to 1,"},
+		{reference + "100,101,1,200\n100,102,2,450\n", Format{}, "line 2: its amount could be 1 or 1,200"},
+		{"from,amount,to,reference,memo\n100,80,102,INV-1,paper\n100,1,105,101,INV-2\n", Format{}, "line 3: its amount could be 1 or 1,105"},
+		{"from,to,amount,reference,date\n100,101,1,200,20270105\n", Format{}, "could be 1 or 1,200"},
+		{"type,account,name,limit,memo\nmandate,100,bob,1,500\n", Format{Total: "0"}, "its limit could be 1 or 1,500"},
+		{memo + "100,101,1.200,50\n", Format{Decimals: new(2), DecimalMark: ","}, "could be 1.200 or 1.200,50"},
+		{memo + "100,102,12,5\n", cents, "could be 12 or 12,5"},
+		{memo + "\n100,102,\xa31,200\n", cents, "could be £1 or £1,200"},
+		{reference + "100,102,12,00\n", Format{Decimals: new(2), Total: "12"}, "could be 12 or 12,00"},
 
 		{memo + "100,102,1,200\n", Format{Total: "1"}, "1 lines"},
 		{memo + "100,102,\"1\",200\n100,102,1,\"200\"\n100,102,1,2000\n100,102,1000,200\n100,102,1,20\n100,102,1,200 eggs\n", Format{}, "6 lines"},
-		{reference + "100,101,250,417\n100,102,1,418\n", Format{}, "2 lines"},
+		{reference + "100,101,250,417\n100,102,1,418\n", Format{Total: "251"}, "2 lines"},
+		{reference + "100,101,\"100\",101\n100,102,1, 418\n100,103,80.00,419\n100,104,80,1000\n", cents, "4 lines"},
+		{reference + "100,101,80,17\n", Format{Decimals: new(2), DecimalMark: "."}, "1 lines"},
 		{"from,to,amount,reference,date\n100,101,250,417,2027-01-05\n", Format{}, "1 lines"},
 		{"from,amount,to\n100,1,200\n", Format{}, "1 lines"},
 		{"from;to;amount;memo\n100;102;1;200\n", Format{}, "1 lines"},
 	} {
 		wantOutcome(t, c.text, c.format, c.want)
+	}
+}
+
+func TestStrayQuotesDropNoRow(t *testing.T) {
+	const joins = `a " in it joins`
+	for text, want := range map[string]string{
+		"reference,memo,from,to,amount\nR-2,\" flat 2,100,102,600.00\nR-3,\",100,103,700.00\n":                    joins,
+		"from,amount,to,memo\n100,500.00,101,\"Best buy\n100,600.00,102,cable\n100,700.00,103,screen 27\"\n":      joins,
+		"from,payee,to,memo,amount\n100,bob,101,\"Best buy,500.00\n100,bob,103,screen 27\",700.00\n":              joins,
+		"from,amount,to,memo\n100,500.00,101,\"Best buy\n100,700 EUR,103,screen, 27\"\n":                          joins,
+		"type,hold_reference,memo\nvoid,H-1,\"Best buy\nvoid,H-2,screen 27\"\n":                                   joins,
+		"memo,from,to,amount\n\"Acme Ltd\n4, High Street\",100,101,5.00\n":                                        "1 lines",
+		"from,to,memo,amount,reference\n100,101,\"Acme Ltd\nUnits 4, 5, 6\nLeeds\",5.00,417\n100,102,,6.00,418\n": "2 lines",
+	} {
+		wantOutcome(t, text, Format{Decimals: new(2)}, want)
+	}
+}
+
+func TestATotalVouchesOnlyForAmounts(t *testing.T) {
+	for text, want := range map[string]string{
+		"amount,from,to\n700,100,102":                 "cut off in its to",
+		"from,to,amount,reference\n100,102,700,INV-1": "cut off in its reference",
+		"from,to,amount,reference\n100,102,700":       "may be cut off",
+		"from,to,amount,memo\n100,102,700":            "1 lines",
+	} {
+		wantOutcome(t, text, Format{Total: "700"}, want)
 	}
 }
 

@@ -65,6 +65,7 @@ type row struct {
 	skip, total bool
 	fields      *tallyv1.LedgerCommand
 	command     checked // unless it is a leg
+	doubt       doubt
 	err         error
 }
 
@@ -98,10 +99,14 @@ func (d *decoder) decodeRow(r *row) (err error) {
 		r.total = true
 		return nil
 	}
-	if r.fields, err = d.command(r.cells); err == nil && d.layout.rowType != "leg" {
+	if r.fields, err = d.command(r.cells); err != nil {
+		return err
+	}
+	if d.layout.rowType != "leg" {
 		r.command = check(r.fields)
 	}
-	return err
+	r.doubt = d.doubtAmounts(r)
+	return nil
 }
 
 func isFilled(cell string) bool { return cell != "" }

@@ -1,6 +1,7 @@
 package bulkfile
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"regexp"
@@ -14,6 +15,22 @@ type control struct {
 	sum, amount big.Int
 	checked     bool  // a Total row has matched
 	doubt       error // why the file is refused unless a total matches
+}
+
+// doubt is why a row could mean something else. The zero value is none.
+type doubt struct {
+	err error
+	// inTotal says that the other meaning has a larger amount, so that a total which matches rules it out.
+	inTotal bool
+}
+
+// weigh refuses a doubtful row, unless a total may yet settle it.
+func (c *control) weigh(row int, d doubt) error {
+	if !d.inTotal {
+		return lineError(row, d.err)
+	}
+	c.doubt = cmp.Or(c.doubt, lineError(row, d.err))
+	return nil
 }
 
 // count adds what a command has in the column "amount".
