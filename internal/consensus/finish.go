@@ -3,6 +3,7 @@ package consensus
 import (
 	"math/rand/v2"
 
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -10,11 +11,8 @@ import (
 type Unfinished struct {
 	// Blocks have certificates that only the journal recorded.
 	Blocks []verify.Block
-	// Tails are those of the slots after them, which the voter knew to be decided or voted for. By R5 every
-	// certificate that bears its signature is of one of them, or lies no later than the last block.
-	Tails []verify.Tail
-	// Decided is how many of the tails it knew to be decided.
-	Decided int
+	// Votes are in the slots after them.
+	Votes
 	// Runs are those slots' entries, less a membership entry at the end, which needs its own certificate (R8).
 	Runs []verify.Run
 }
@@ -33,7 +31,10 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 		}
 	}
 	u.Decided = c.decided
-	for _, l := range c.chain {
+	for k, l := range c.chain {
+		if k >= c.decided && c.slots[position.Of(l.tail)].decision != nil {
+			u.AlsoDecided = append(u.AlsoDecided, k)
+		}
 		runs := l.runs
 		if l.value.Members != "" {
 			runs = runs[:len(runs)-1]

@@ -107,7 +107,9 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	for _, h := range stretches {
 		e.noteCertificates(h)
 	}
-	e.takeVotes(stretches)
+	if err := e.takeVotes(stretches); err != nil {
+		return nil, err
+	}
 	for _, h := range stretches {
 		e.takeCarried(h, stretches)
 	}
@@ -195,28 +197,6 @@ func (e *estate) addEnding(ending Ending) {
 	c := ending.Certificate
 	if known, found := e.endings[c.Size]; c.Size > e.trust.Size() && c.Size <= e.proved && (!found || c.Epoch < known.Certificate.Epoch) {
 		e.endings[c.Size] = ending
-	}
-}
-
-// takeVotes goes on with the slots of one voter, as far as nothing shows that they were decided otherwise.
-func (e *estate) takeVotes(stretches []*held) {
-	voters := slices.DeleteFunc(slices.Clone(stretches), func(h *held) bool {
-		return len(h.Tails) == 0 || !h.agrees(e.latest) || !e.isContinuedBy(h)
-	})
-	if len(voters) == 0 || e.lacksAttachment(stretches) {
-		return
-	}
-	decided := e.latest
-	for _, h := range voters {
-		if h.Decided > 0 && h.Tails[h.Decided-1].After(decided) {
-			decided = h.Tails[h.Decided-1]
-		}
-	}
-	voters = slices.DeleteFunc(voters, func(h *held) bool { return !h.agrees(decided) }) // One stays: the one that knew it.
-	best := slices.MaxFunc(voters, func(a, b *held) int { return compareTails(a.tip(), b.tip()) })
-	for _, entry := range best.entries[e.proved-best.First:] {
-		e.take(entry, best)
-		e.vouch(best.tip())
 	}
 }
 

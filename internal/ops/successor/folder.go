@@ -46,7 +46,7 @@ type folder struct {
 // readRecord reports whether this very founding is finished already.
 func (w *folder) readRecord() (done bool, _ error) {
 	digest := sha256.New()
-	if err := json.NewEncoder(digest).Encode([]any{w.request.Survivors, w.request.Voters, w.request.Archive, w.request.WithoutArchive, w.request.WithoutAttachments, w.request.GiveUp}); err != nil {
+	if err := json.NewEncoder(digest).Encode([]any{w.request.Survivors, w.request.Voters, w.request.Archive, w.request.WithoutArchive, w.request.WithoutAttachments, w.request.GiveUp, w.request.Notaries}); err != nil {
 		return false, err
 	}
 	if err := jsonfile.Read(filepath.Join(w.dir, recordFile), &w.record); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"tally/internal/net/pki"
@@ -24,7 +23,7 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 		s.Rules = max(s.Rules, facts.Rules())
 	}
 	lost := n.genesis.Lost()
-	err := n.store.Records(s.First, n.store.Size(), func(index uint64, r store.Record) error {
+	n.readLog(ctx, s, func(index uint64, r store.Record) {
 		if r.Entry.Withheld != nil && lost.Has(index) {
 			s.Lost = lost
 		} else if r.Entry.Withheld != nil {
@@ -34,19 +33,16 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 			s.Attached.Last = index
 		}
 		n.noteFacts(r, s)
-		return ctx.Err()
 	})
 	if s.Thin {
 		s.Lost = nil
 	} else {
 		s.Attached = nil
 	}
-	if err != nil {
-		s.Unreadable = err.Error()
-	}
 	if s.First == 0 {
 		return
 	}
+	var err error
 	if s.Pruned, err = n.checkPruned(ctx); err != nil {
 		s.Pruned, s.Missing = nil, err.Error()
 	}
@@ -173,23 +169,4 @@ func (n *stopped) oldestSnapshot() (oldest uint64, _ error) {
 		return 0, errors.Join(errors.New("it has no sound snapshot"), failures)
 	}
 	return oldest, nil
-}
-
-func (s Survivor) isWhole() bool { return !s.Thin && s.Unreadable == "" && s.Missing == "" }
-
-// checkWhole refuses a source from which the new voters could never get the log. It returns the nodes to copy from.
-func checkWhole(source Survivor, survivors []Survivor) (peers []string, _ error) {
-	const advice = "Put that back and fence it again, restore a backup into a survivor, or leave its file out to give up what only it holds"
-	if source.Unreadable != "" {
-		return nil, fmt.Errorf("%s has the longest log, and cannot read all of it: %s. %s", source.Name, source.Unreadable, advice)
-	}
-	if source.Missing == "" {
-		return []string{source.Address}, nil
-	}
-	for _, s := range survivors {
-		if s.isWhole() && s.Size() >= source.First {
-			return []string{source.Address, s.Address}, nil
-		}
-	}
-	return nil, fmt.Errorf("%s has the longest log, but nothing gives the %d entries that it has pruned: %s. %s", source.Name, source.First, source.Missing, advice)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -18,9 +19,8 @@ type Stretch struct {
 	Results []verify.Hash `json:"results,omitempty"`
 	// Endings are certificates among the entries, oldest first.
 	Endings []Ending `json:"endings,omitempty"`
-	// Tails are those of the slots after the last certificate. The voter knew the first Decided of them to be decided.
-	Tails   []verify.Tail `json:"tails,omitempty"`
-	Decided int           `json:"decided,omitempty"`
+	// Votes are in the slots after the last certificate.
+	consensus.Votes
 }
 
 // Ending is what a block ends with.

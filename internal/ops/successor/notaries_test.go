@@ -1,0 +1,32 @@
+package successor_test
+
+import (
+	"testing"
+
+	"tally/internal/testing/kit/testcluster"
+)
+
+// loseOneVoter fences the other two, and returns the command that founds a successor, and the flag for the new voter's notary.
+func (d *drill) loseOneVoter() (found []string, notary string) {
+	for _, n := range d.Voters {
+		n.Stop()
+	}
+	d.fence(d.Voters[:2]...)
+	return d.found(d.PlanVoter("d")), "--notary=d=" + testcluster.Loopback() + ":7400"
+}
+
+func TestAFinishedFoundingIsNotReportedForOtherNotaries(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	found, notary := d.loseOneVoter()
+	d.mustFound(found, "--no-notaries")
+	d.MustFail(4, append(found, notary), "it was founded here")
+}
+
+func TestASuccessorTakesNoNotariesThatItsRulesCannotUse(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{ThirdRules: true})
+	found, notary := d.loseOneVoter()
+	d.MustFail(1, append(found, notary), "tally upgrade finish")
+	d.mustFound(found, "--no-notaries")
+}
