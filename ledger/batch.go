@@ -94,20 +94,23 @@ func (b *book) twin(n *name, x *batch, file Digest) (began uint64) {
 func (b *book) beginRun(submitter string, c BeginRun) Result {
 	n, x := b.namesByText[submitter], b.batchesByName[batchKey{submitter, c.Batch}]
 	r := b.batchRow(x)
-	// A waiver never covers what is still to come.
-	waived := max(r.u64(batchWaivedAt), min(c.Waived, b.step.Index))
-	twin, forgotten := b.twin(n, x, c.File), b.forgotten(n)
+	c = b.inForce(x, c)
+	twin, gap := b.twin(n, x, c.File), b.gap(n, x, c.Waived, c.Compared)
 	switch running := b.batchesByRun[runKey{submitter, c.Run}]; {
 	case running != nil && running == x:
 		return Result{Done: r.u32(batchDoneAt)}
 	case running != nil:
 		return Result{Code: Invalid}
+	case b.overruled(x, c):
+		return Result{Code: Displaced}
+	case c.Run == 0:
+		return b.haltRun(x, c)
 	case c.Paid != Digest(r[batchPaidAt:]):
 		return Result{Code: BatchChanged}
-	case c.Lines > 0 && twin != 0 && twin >= waived:
+	case c.Lines > 0 && twin != 0 && twin >= c.Waived:
 		return Result{Code: Overlap, Entry: twin}
-	case c.Lines > 0 && x != nil && b.missesPayments(x, waived):
-		return Result{Code: TooOld, Entry: forgotten}
+	case c.Lines > 0 && gap != 0:
+		return Result{Code: TooOld, Entry: gap}
 	case x == nil && b.atBound(submitter, boundFiles), c.Lines > 0 && !b.roomForLines(n, x, int(c.Lines)):
 		return Result{Code: Full}
 	}
@@ -115,7 +118,7 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		x = b.addBatch(b.name(submitter), c.Batch)
 	}
 	b.changeBatch(x, func(r row) {
-		r.setU64(batchWaivedAt, waived)
+		r.setU64(batchWaivedAt, c.Waived)
 		r.setU64(batchRunAt, c.Run)
 		copy(r[batchFileAt:], c.File[:])
 		r.setU32(batchLinesAt, c.Lines)
@@ -123,13 +126,9 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		r.setU32(batchRefusedAt, 0)
 	})
 	b.setOpen(x, c.Lines > 0)
+	b.setMark(x, markComparedAt, c.Compared)
+	b.setMark(x, markDecidedAt, max(c.Asked, b.marksOf(x).u64(markDecidedAt)))
 	return Result{}
-}
-
-// missesPayments says whether a payment that should stop a batch's equal line may be forgotten.
-func (b *book) missesPayments(x *batch, waived uint64) bool {
-	forgotten := b.forgotten(x.owner)
-	return forgotten > b.batchRow(x).u64(batchBeganAt) && forgotten >= waived
 }
 
 func (b *book) addBatch(n *name, text string) *batch {
@@ -169,7 +168,8 @@ func (b *book) runLine(submitter string, l RunLine) Result {
 		return Result{Code: Displaced}
 	}
 	r := b.batchRow(x)
-	if b.missesPayments(x, r.u64(batchWaivedAt)) { // The line may have been long on its way. Its sender must begin again, and is then told why.
+	// The line may have been long on its way. Its sender must compare again.
+	if b.gap(x.owner, x, r.u64(batchWaivedAt), b.marksOf(x).u64(markComparedAt)) != 0 {
 		return Result{Code: Displaced}
 	}
 	if done := r.u32(batchDoneAt); done == r.u32(batchLinesAt) || l.Turn != done+1 {
@@ -198,10 +198,8 @@ func (b *book) bookRunLine(x *batch, c Command) Result {
 	if entry := b.equalPayment(&b.hasher, x.owner, x, c); entry != 0 && entry >= waived {
 		return Result{Code: Overlap, Entry: entry}
 	}
-	plain, reference := Unwrap(c)
-	var room [1]Transfer
-	payments := paymentsOf(plain, &room)
-	if r.u32(batchBookedAt) == math.MaxUint32 || !b.roomForLines(x.owner, x, max(1, len(payments))) {
+	plain, reference := b.asPaid(x.owner.text, c)
+	if r.u32(batchBookedAt) == math.MaxUint32 || !b.roomForLines(x.owner, x, max(1, countPayments(plain))) {
 		return Result{Code: Full}
 	}
 	result := b.dispatch(x.owner.text, c)
@@ -210,13 +208,14 @@ func (b *book) bookRunLine(x *batch, c Command) Result {
 	}
 	r = b.batches.Write(x.lines.batch)
 	if result.Code == Duplicate {
-		payments = nil // The entry that booked its reference has noted them.
+		plain = nil // The entry that booked its reference has noted its payments.
 		r.increment(batchRepeatedAt)
 	}
 	line := LineName(c)
 	paid := Chain(Digest(r[batchPaidAt:]), line)
 	copy(r[batchPaidAt:], paid[:])
-	b.noteLine(x, line, payments, reference.Text != "", waived)
+	var room [1]Transfer
+	b.noteLine(x, line, paymentsOf(plain, &room), reference != "", waived)
 	if r.increment(batchBookedAt); r.u32(batchBookedAt) == 1 {
 		b.listBatch(x)
 	}
@@ -228,7 +227,7 @@ func (b *book) closeBatch(submitter string, c CloseBatch) Result {
 	if x == nil {
 		return Result{Code: NoBatch}
 	}
-	b.changeBatch(x, func(r row) { r.setU64(batchRunAt, 0) })
+	b.endRun(x, b.step.Index)
 	b.setOpen(x, false)
 	return Result{}
 }
@@ -272,7 +271,7 @@ func (b *book) listBatch(x *batch) {
 
 func (b *book) indexBatch(at slot, r row) *batch {
 	x := &batch{owner: b.namesBySlot[r.slot(batchOwnerAt)], lines: list{batch: at}}
-	b.batchesBySlot = append(b.batchesBySlot, x)
+	b.batchesBySlot, x.owner.batches = append(b.batchesBySlot, x), append(x.owner.batches, x)
 	b.batchesByName[batchKey{x.owner.text, r.text(batchNameAt, MaxReference)}] = x
 	b.listBatch(x)
 	return x

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"math"
 	"sort"
 
@@ -17,6 +16,19 @@ func (b *book) batchState(owner, batch string, file Digest) BatchState {
 		Run: r.u64(batchRunAt), File: Digest(r[batchFileAt:]), Lines: r.u32(batchLinesAt), Done: r.u32(batchDoneAt), Refused: r.u32(batchRefusedAt),
 		Waived: r.u64(batchWaivedAt), Forgotten: max(b.forgotten(n), b.notesBegan()), Twin: b.twin(n, x, file),
 	}
+}
+
+func (b *book) standing(owner, batch string, file Digest) BatchStanding {
+	x := b.batchesByName[batchKey{owner, batch}]
+	s := BatchStanding{BatchState: b.batchState(owner, batch, file), Compared: b.marksOf(x).u64(markComparedAt), Decided: b.marksOf(x).u64(markDecidedAt)}
+	s.Unnoted = max(s.Forgotten, b.partlyNotedUntil(owner))
+	if x != nil {
+		blocks := x.owner.byHand.blocks
+		older := sort.Search(len(blocks), func(i int) bool { return row(b.payments.Read(blocks[i]*blockRows)).paymentEntry() >= s.Compared })
+		free := max(0, b.blocksUnder(boundPayments)-b.pools[poolByHand].blocks)
+		s.Ageing = 2*(len(blocks)-older) > older+free
+	}
+	return s
 }
 
 func (b *book) answerBookedLines(owner, batch string, skip uint32) []byte {
@@ -69,20 +81,35 @@ func (b *book) answerOverlap(owner, batch string, r *wire.Reader) []byte {
 }
 
 func (b *book) answerOpenBatches(owner string, after uint64) []byte {
-	w, count := make(wire.Writer, 4), uint32(0)
+	var batches []*batch
 	if n := b.namesByText[owner]; n != nil && after < math.MaxUint64 {
 		b.openBatches.Ascend(listedBatch{owner: n.at, began: after + 1}, func(open listedBatch) bool {
 			if open.owner != n.at {
 				return false
 			}
-			r := b.batchRow(open.batch)
-			w.Text(r.text(batchNameAt, MaxReference))
-			w.U64(open.began)
-			w.U32(r.u32(batchBookedAt))
-			count++
-			return count < MaxOpenBatches
+			batches = append(batches, open.batch)
+			return len(batches) < MaxOpenBatches
 		})
 	}
-	binary.BigEndian.PutUint32(w, count)
+	return b.answerBatches(batches)
+}
+
+func (b *book) answerNewestBatches(owner string) []byte {
+	n := b.namesByText[owner]
+	if n == nil {
+		return b.answerBatches(nil)
+	}
+	return b.answerBatches(n.batches[max(0, len(n.batches)-MaxOpenBatches):])
+}
+
+func (b *book) answerBatches(batches []*batch) []byte {
+	var w wire.Writer
+	w.U32(uint32(len(batches)))
+	for _, x := range batches {
+		r := b.batchRow(x)
+		w.Text(r.text(batchNameAt, MaxReference))
+		w.U64(r.u64(batchBeganAt))
+		w.U32(r.u32(batchBookedAt))
+	}
 	return w
 }

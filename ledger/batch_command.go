@@ -22,6 +22,7 @@ type BeginRun struct {
 	// Batch is 1 to [MaxReference] bytes of text.
 	Batch string
 	// Run is a random number, other than zero, that the run's lines carry. A BeginRun that is sent twice changes nothing.
+	// With zero, and Asked, it only ends a run of another file, whose moving chain could not be matched.
 	Run uint64
 	// Paid is the [Chain] of every line that the batch has booked, in the order of booking, or the run is [BatchChanged].
 	// Compute it from the file's own lines, so that it shows that the file still holds them all.
@@ -31,9 +32,18 @@ type BeginRun struct {
 	// Lines is how many this run sends. With none, the batch is finished at once.
 	Lines uint32
 	// Waived is an index. Equal payments and files in the entries below it do not stop this batch.
-	// The batch keeps the highest that any run gave.
+	// The batch keeps the highest of this and of Compared for as long as File is the same.
 	Waived uint64
+	// Compared is an index. The sender has compared the run's lines with every payment below it that is not waived:
+	// by an [OverlapQuery], and in histories up to the [BatchState.Forgotten] that it read after that.
+	// The run is [TooOld] if the ledger lacks the note of a later payment. This and Asked need version 5.
+	Compared uint64
+	// Asked is the index of a barrier from when the user asked for the run, or zero for now.
+	// The run is [Displaced] if the batch has been closed since, or a sender of another file was started later.
+	Asked uint64
 }
+
+func (c BeginRun) marked() bool { return c.Compared != 0 || c.Asked != 0 }
 
 // RunLine is one line of a run. It takes its turn only straight after the line before it, whether that was booked or refused.
 type RunLine struct {
@@ -105,13 +115,21 @@ func (l RunLine) Encode() []byte { return encode(l) }
 func (c CloseBatch) Encode() []byte { return encode(c) }
 
 func (c BeginRun) write(w *wire.Writer) {
-	w.U8(opBeginRun)
+	if c.marked() {
+		w.U8(opBeginMarkedRun)
+	} else {
+		w.U8(opBeginRun)
+	}
 	w.Text(c.Batch)
 	w.U64(c.Run)
 	w.Raw(c.Paid[:])
 	w.Raw(c.File[:])
 	w.U32(c.Lines)
 	w.U64(c.Waived)
+	if c.marked() {
+		w.U64(c.Compared)
+		w.U64(c.Asked)
+	}
 }
 
 func (l RunLine) write(w *wire.Writer) {
@@ -139,7 +157,7 @@ func (CloseBatch) Change(uint64) (int64, bool) { return 0, false }
 func checkBatchName(name string) error { return checkText("batch's name", name) }
 
 func (c BeginRun) check() error {
-	if c.Run == 0 {
+	if c.Run == 0 && c.Asked == 0 {
 		return errors.New("a run needs a random number other than zero")
 	}
 	return checkBatchName(c.Batch)

@@ -22,7 +22,7 @@ type BatchState struct {
 	Waived               uint64
 	// Forgotten is the newest entry among the owner's payments that the ledger can no longer compare with a line, or zero.
 	// In a ledger that had accounts before version 4, it is at least the entry that began that.
-	// If this is above Began and not below Waived, the run is [Displaced], and a further one with lines is [TooOld].
+	// Unless this is below Waived or [BeginRun.Compared], a run is [Displaced], and one that would begin with lines is [TooOld].
 	Forgotten uint64
 	// Twin is the entry that began the newest other batch which has booked lines of the file that was asked about, or zero.
 	// A run with lines is an [Overlap] unless this is zero or below Waived.
@@ -30,12 +30,32 @@ type BatchState struct {
 }
 
 // BatchQuery asks for the BatchState of one of the caller's batches, to which it would send a file with this [FileDigest].
-func BatchQuery(batch string, file Digest) []byte {
-	w := newQuery(queryBatch)
+func BatchQuery(batch string, file Digest) []byte { return batchQuery(queryBatch, batch, file) }
+
+func batchQuery(kind uint16, batch string, file Digest) []byte {
+	w := newQuery(kind)
 	w.Text(batch)
 	w.Raw(file[:])
 	return w
 }
+
+// BatchStanding answers a StandingQuery.
+type BatchStanding struct {
+	BatchState
+	// Compared is that of its newest run.
+	Compared uint64
+	// Decided is the highest [BeginRun.Asked] that can no longer open the batch again, or change its file.
+	Decided uint64
+	// Unnoted is the entry up to which a sender must look in histories, or zero. It is Forgotten, or the entry that began
+	// version 5 if that is later and the owner may have posted a hold or funded a new account before it.
+	Unnoted uint64
+	// Ageing says that the owner's payments by hand since Compared have filled a third of the room that they have.
+	// A sender that compares its lines again and begins another run now needs no history.
+	Ageing bool
+}
+
+// StandingQuery is a [BatchQuery] with a longer answer. It needs version 5.
+func StandingQuery(batch string, file Digest) []byte { return batchQuery(queryStanding, batch, file) }
 
 // BookedLine is a line that a batch has booked: its [LineName], and the entry that holds its [RunLine].
 type BookedLine struct {
@@ -100,7 +120,10 @@ func OpenBatchesQuery(after uint64) []byte {
 	return w
 }
 
-// ParseOpenBatches decodes the answer to an OpenBatchesQuery.
+// NewestBatchesQuery asks for the caller's last [MaxOpenBatches] batches, open or not, oldest first. It needs version 5.
+func NewestBatchesQuery() []byte { return newQuery(queryNewestBatches) }
+
+// ParseOpenBatches decodes the answer to an OpenBatchesQuery or a NewestBatchesQuery.
 func ParseOpenBatches(answer []byte) ([]OpenBatch, error) {
 	r := wire.NewReader(answer)
 	batches := make([]OpenBatch, r.Count(4+8+4))

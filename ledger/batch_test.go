@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -68,6 +69,9 @@ func (b *bank) overlaps(owner, batch string, lines ...ledger.Command) []uint64 {
 // plan takes one line out of a file for each that is booked, as a sender does. The chain has only those that it finds.
 func (b *bank) plan(owner, batch string, file ...ledger.Command) (_ *run, left []ledger.Command) {
 	begin := ledger.BeginRun{Batch: batch, Run: b.step.Index, File: ledger.FileDigest(namesOf(file))}
+	if b.terms.Version >= 5 { // It has found no equal payment from before its batch began.
+		begin.Compared = cmp.Or(b.batch(owner, batch).Began, b.step.Index+1)
+	}
 	names, left := namesOf(file), slices.Clone(file)
 	for _, line := range b.booked(owner, batch, 0) {
 		if i := slices.Index(names, line.Name); i >= 0 {
@@ -291,7 +295,7 @@ func TestOpenLinesAreBoundedUntilABatchIsClosed(t *testing.T) {
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file[:255]...)
 	b = b.restored()
 	b.start(ledger.Full, "mar", 0, bills(1000, 1)...)
-	b.want(ledger.OK, "bob", ledger.BeginRun{Batch: "his own", Run: 1, Lines: 128})
+	b.want(ledger.OK, "bob", ledger.BeginRun{Batch: "his own", Run: 1, Lines: 128, Compared: b.step.Index})
 	legs := ledger.Legs{pay(10, 30, 1), pay(10, 30, 2)}
 	r := b.start(ledger.OK, "feb", 0, append(file[:255:255], legs)...)
 	r.send(ledger.Full, legs)

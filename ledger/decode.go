@@ -36,8 +36,14 @@ func readOuter(r *wire.Reader, op uint8) Command {
 		return BeginFile{File: readDigest(r), Round: r.U32(), Lines: r.U32(), Overlap: OverlapChoice(r.Below(uint8(overlapChoices)))}
 	case opFileLine:
 		return FileLine{File: readDigest(r), Round: r.U32(), After: r.U32(), Number: r.U32(), Contents: readDigest(r), Command: readInner(r, r.U8())}
-	case opBeginRun:
-		return BeginRun{Batch: r.Text(), Run: r.U64(), Paid: readDigest(r), File: readDigest(r), Lines: r.U32(), Waived: r.U64()}
+	case opBeginRun, opBeginMarkedRun:
+		c := BeginRun{Batch: r.Text(), Run: r.U64(), Paid: readDigest(r), File: readDigest(r), Lines: r.U32(), Waived: r.U64()}
+		if op == opBeginMarkedRun {
+			if c.Compared, c.Asked = r.U64(), r.U64(); !c.marked() {
+				r.Fail("the run's marks are zero")
+			}
+		}
+		return c
 	case opRunLine:
 		return RunLine{Run: r.U64(), Turn: r.U32(), Place: r.U32(), Command: readInner(r, r.U8())}
 	case opCloseBatch:

@@ -33,6 +33,7 @@ const (
 	opCloseBatch
 	opPostOfPlacer
 	opVoidOfPlacer
+	opBeginMarkedRun
 )
 
 // body is what every command has beside its exported methods.

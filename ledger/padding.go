@@ -31,20 +31,25 @@ func (b *book) notePadding(n *name, text string) {
 	}
 }
 
-// paddedTwin gives the newest entry that booked this command and date under the same number with other leading zeros, or zero.
-func (b *book) paddedTwin(n *name, reference Reference, plain Command) (newest uint64) {
-	if !isNumber(reference.Text) {
-		return 0
+// spelling is the booking of a number with other leading zeros.
+type spelling struct {
+	entry uint64
+	same  bool // it booked the line's very command and date
+}
+
+func (b *book) otherSpellings(n *name, text string, line Command) (found []spelling) {
+	if !isNumber(text) {
+		return nil
 	}
-	digits := Unpadded(reference.Text)
-	lengths := (b.payer(n).u64(payerPaddedAt)>>len(digits) | 1) << len(digits) &^ (1 << len(reference.Text))
+	plain, reference := Unwrap(line)
+	digits := Unpadded(text)
+	lengths := (b.payer(n).u64(payerPaddedAt)>>len(digits) | 1) << len(digits) &^ (1 << len(text))
 	for ; lengths != 0; lengths &= lengths - 1 {
 		key := b.referenceKey(n.text, strings.Repeat("0", bits.TrailingZeros64(lengths)-len(digits))+digits)
 		if entry, booked, known := b.booking(key); known {
-			if contents, _ := hashContents(nil, key, reference, plain); contents == booked {
-				newest = max(newest, entry)
-			}
+			contents, _ := hashContents(nil, key, reference, plain)
+			found = append(found, spelling{entry, contents == booked})
 		}
 	}
-	return newest
+	return found
 }

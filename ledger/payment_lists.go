@@ -22,9 +22,6 @@ const (
 	payerWidth       = 16
 	payerForgottenAt = 0
 	payerPaddedAt    = 8 // see padding.go
-
-	// A ledger that had accounts before version 4 has one row with the entry that began it. No payment before that is noted.
-	unnotedWidth = 16
 )
 
 // list is the blocks of some payments, oldest first. Unless it is empty or an open batch's, it is in its owner's share of a pool.
@@ -202,22 +199,6 @@ func (b *book) writePayer(n *name) row {
 		b.payers.Append()
 	}
 	return b.payers.Write(n.at)
-}
-
-// beginNotes is part of the switch to version 4.
-func (b *book) beginNotes() {
-	if b.accounts.Len() > 0 {
-		_, r := b.unnoted.Append()
-		row(r).setU64(0, b.step.Index)
-	}
-}
-
-// notesBegan is the entry before which there may be payments that were never noted, or zero.
-func (b *book) notesBegan() uint64 {
-	if b.unnoted.Len() == 0 {
-		return 0
-	}
-	return row(b.unnoted.Read(0)).u64(0)
 }
 
 // indexPayments derives the lists and pools again, once the names and batches are known.

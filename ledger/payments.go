@@ -5,14 +5,13 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 )
 
 // From version 4 on the ledger notes each payment under its owner, accounts and amount, so that one look-up tells
 // whether a line of a batch repeats it. A batch's notes are also the list of its booked lines.
 //
 // Of the batches' rows that were noted under one key, only the newest keeps it. So the index is the same whether it was
-// built entry by entry or from a snapshot.
+// built entry by entry or from a snapshot. From version 5 on the newest of another batch stays too, as the runner-up.
 const (
 	paymentWidth   = 32
 	paymentKeySize = 8 // zero if the row has none
@@ -21,36 +20,11 @@ const (
 
 	// shadowBit is set in the entry of a batch's row that took its key from a payment which must go on stopping that batch.
 	shadowBit = 1 << 63
+	// runnerUpBit is flipped in the key of a runner-up.
+	runnerUpBit = 2
 )
 
 func (r row) paymentEntry() uint64 { return r.u64(paymentEntryAt) &^ shadowBit }
-
-// paymentsOf gives the transfers that a command makes or reserves. One that is not in legs is put in room.
-// Other commands cannot move the same money twice: an account opens once, and a hold is posted once.
-func paymentsOf(plain Command, room *[1]Transfer) []Transfer {
-	switch c := plain.(type) {
-	case Legs:
-		return c
-	case Transfer:
-		room[0] = c
-	case Hold:
-		room[0] = c.transfer()
-	case Return:
-		room[0] = c.transfer()
-	default:
-		return nil
-	}
-	return room[:]
-}
-
-// PaymentsOf gives the payments by which a command without its reference is compared with others. They have no payees.
-func PaymentsOf(plain Command) []Transfer {
-	payments := slices.Clone(paymentsOf(plain, new([1]Transfer)))
-	for i := range payments {
-		payments[i].Payee = ""
-	}
-	return payments
-}
 
 // paymentHasher makes keys that clients cannot predict. It is a CBC-MAC of two blocks, since every plain transfer
 // needs one and SHA-256 takes several times as long. A collision can only stop a line, and never pays one.
@@ -101,20 +75,36 @@ func (b *book) noteLine(batch *batch, line Digest, payments []Transfer, referenc
 		}
 		r.setU64(0, b.hasher.key(batch.owner, &payments[i]).with(referenced))
 		if earlier, had := b.lineSlots.replace(at); had {
-			row(b.payments.Write(earlier)).setU64(0, 0)
-			// Only a line with a reference gets past an equal payment that is not waived.
-			if entry := b.outside(earlier, batch); entry != 0 && entry >= waived {
-				r.setU64(paymentEntryAt, b.step.Index|shadowBit)
-			}
+			b.supersede(earlier, at, batch, waived)
 		}
 	}
+}
+
+// supersede takes its key from an earlier row, for a batch's new one.
+func (b *book) supersede(earlier, at slot, batch *batch, waived uint64) {
+	r := row(b.payments.Write(earlier))
+	if b.version >= 5 && !b.isOwn(earlier, batch) {
+		r.setU64(0, r.u64(0)^runnerUpBit)
+		if third, had := b.lineSlots.replace(earlier); had {
+			row(b.payments.Write(third)).setU64(0, 0)
+		}
+		return
+	}
+	r.setU64(0, 0)
+	// Only a line with a reference gets past an equal payment that is not waived.
+	if entry := b.outside(earlier, batch); entry != 0 && entry >= waived {
+		row(b.payments.Write(at)).setU64(paymentEntryAt, b.step.Index|shadowBit)
+	}
+}
+
+func (b *book) isOwn(at slot, batch *batch) bool {
+	return batch != nil && row(b.paymentBlocks.Read(at/blockRows)).slot(paymentBlockBatchAt) == batch.lines.batch
 }
 
 // outside gives the entry of a line's payment, or zero if it is the batch's own. The batch is nil if it was never begun.
 func (b *book) outside(at slot, batch *batch) uint64 {
 	r := row(b.payments.Read(at))
-	own := batch != nil && row(b.paymentBlocks.Read(at/blockRows)).slot(paymentBlockBatchAt) == batch.lines.batch
-	if own && r.u64(paymentEntryAt)&shadowBit == 0 {
+	if b.isOwn(at, batch) && r.u64(paymentEntryAt)&shadowBit == 0 {
 		return 0
 	}
 	return r.paymentEntry()
@@ -123,32 +113,49 @@ func (b *book) outside(at slot, batch *batch) uint64 {
 // equalPayment gives the newest entry outside a batch that made one of a line's payments, or zero. Where both have
 // references, those decide and the contents do not. So they do once the line's own reference is booked.
 func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Command) (entry uint64) {
-	plain, reference := Unwrap(line)
+	plain, reference := b.asPaid(n.text, line)
+	if !MayRepeat(plain) {
+		return 0
+	}
 	var room [1]Transfer
 	payments := paymentsOf(plain, &room)
-	look := func(start uint64) {
-		var key Digest
-		binary.BigEndian.PutUint64(key[:], start)
-		if at, noted := b.lineSlots.find(key); noted {
-			entry = max(entry, b.outside(at, batch))
-		}
-		entry = max(entry, b.findByHand(n, key))
+	if len(payments) == 0 {
+		return 0
 	}
+	look := func(start uint64) (entry uint64) {
+		var key, runnerUp Digest
+		binary.BigEndian.PutUint64(key[:], start)
+		binary.BigEndian.PutUint64(runnerUp[:], start^runnerUpBit)
+		for _, key := range [...]Digest{key, runnerUp} {
+			if at, noted := b.lineSlots.find(key); noted {
+				entry = max(entry, b.outside(at, batch))
+			}
+		}
+		return max(entry, b.findByHand(n, key))
+	}
+	spellings := b.otherSpellings(n, reference, line)
+	var referenced uint64 // the newest of the payments that had a reference
 	for i := range payments {
 		key := h.key(n, &payments[i])
-		if look(key.with(false)); reference.Text == "" {
-			look(key.with(true))
+		if entry = max(entry, look(key.with(false))); reference == "" || len(spellings) > 0 {
+			referenced = max(referenced, look(key.with(true)))
 		}
 	}
-	if len(payments) > 0 {
-		entry = max(entry, b.paddedTwin(n, reference, plain))
+	if reference == "" {
+		entry = max(entry, referenced)
+	}
+	for _, s := range spellings {
+		// Only the newest of equal notes is found, and it may hide that of the spelling's own entry.
+		if s.same || b.version >= 5 && referenced >= s.entry {
+			entry = max(entry, s.entry)
+		}
 	}
 	// Versions 2 and 3 remembered the lines of files among the references.
-	if entry == 0 && len(payments) > 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {
+	if entry == 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {
 		entry, _, _ = b.booking(b.lineKey(n.text, ContentsOf(plain)))
 	}
-	if entry != 0 && reference.Text != "" {
-		if _, _, booked := b.booking(b.referenceKey(n.text, reference.Text)); booked {
+	if _, own := Unwrap(line); entry != 0 && own.Text != "" {
+		if _, _, booked := b.booking(b.referenceKey(n.text, own.Text)); booked {
 			return 0
 		}
 	}

@@ -78,13 +78,30 @@ func TestTheBytesOfVersion4AreAsDocumented(t *testing.T) {
 	}
 }
 
+func TestTheBytesOfVersion5AreAsDocumented(t *testing.T) {
+	t.Parallel()
+	const feb, zeros = "00000003 666562", "000000000000000000000000000000"
+	for _, p := range []pinnedBytes{
+		{
+			ledger.BeginRun{Batch: "feb", Run: 7, Paid: ledger.Digest{1}, File: ledger.Digest{2}, Lines: 3, Waived: 4, Compared: 5, Asked: 6}.Encode(),
+			"02 16" + feb + "0000000000000007 01" + zeros + "02" + zeros + "00000003 0000000000000004 0000000000000005 0000000000000006",
+		},
+		{ledger.StandingQuery("feb", ledger.Digest{2}), "0212" + feb + "02" + zeros},
+		{ledger.NewestBatchesQuery(), "0213"},
+	} {
+		if string(p.bytes) != string(unhex(t, p.hex)) {
+			t.Errorf("%x, want %s", p.bytes, p.hex)
+		}
+	}
+}
+
 // Every node must reach this state, whatever its build, since state hashes cover it.
 func TestTheStateOfVersion4IsPinned(t *testing.T) {
 	t.Parallel()
 	b, hold := newBankOf(t, 3, map[string]uint64{"payments": 64, "closed_lines": 64}), ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}
 	b.want(ledger.OK, issuer, pay(1, 10, 1e6))
 	b.want(ledger.OK, "ann", ref("older", hold))
-	b.upgrade()
+	b.upgradeTo(4)
 	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "bob", Limit: 9})
 	b.want(ledger.OK, "bob", dated("undated", time.Time{}, hold))
 	for _, c := range bills(1, 70) {

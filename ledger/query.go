@@ -29,6 +29,8 @@ const (
 	queryHoldPlaces
 	queryMandatePlace
 	queryMaySee
+	queryStanding
+	queryNewestBatches
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -106,7 +108,7 @@ func (l Location) encode() []byte {
 
 // Answers are the answers of fixed size.
 type Answers interface {
-	ReferenceState | HoldState | MandateState | FileProgress | BatchState | HoldPlaces | Place | Cut | bool
+	ReferenceState | HoldState | MandateState | FileProgress | BatchState | BatchStanding | HoldPlaces | Place | Cut | bool
 }
 
 // ParseAnswer decodes one of them.

@@ -47,7 +47,7 @@ func (b *bank) upgradeTo(version uint64) {
 }
 
 // newBank has the issuing account 1, and 100 in each of ann's account 10, bob's 20 and the house's 30.
-func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 4, bounds) }
+func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 5, bounds) }
 
 func newBankOf(t testing.TB, version uint64, bounds map[string]uint64) *bank {
 	b := switchedTo(t, version, ledger.New(issuer), bounds)

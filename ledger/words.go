@@ -42,6 +42,9 @@ func Describe(c Command) string {
 	case Referenced:
 		return fmt.Sprintf("%s, reference %q", Describe(c.Command), c.Reference.Text)
 	case BeginRun:
+		if c.Run == 0 {
+			return fmt.Sprintf("end the run of the batch %q", c.Batch)
+		}
 		return fmt.Sprintf("begin a run of %d lines of the batch %q", c.Lines, c.Batch)
 	case CloseBatch:
 		return fmt.Sprintf("close the batch %q", c.Batch)

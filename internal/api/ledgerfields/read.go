@@ -101,7 +101,10 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		return ledger.BeginFile{File: r.digest(b.GetFile()), Round: b.GetRound(), Lines: b.GetLines(), Overlap: ledger.OverlapChoice(min(b.GetOverlap(), 255))}
 	case *tallyv1.LedgerCommand_BeginRun:
 		b := k.BeginRun
-		return ledger.BeginRun{Batch: b.GetBatch(), Run: b.GetRun(), Paid: r.digest(b.GetPaid()), File: r.digest(b.GetFile()), Lines: b.GetLines(), Waived: b.GetWaived()}
+		return ledger.BeginRun{
+			Batch: b.GetBatch(), Run: b.GetRun(), Paid: r.digest(b.GetPaid()), File: r.digest(b.GetFile()), Lines: b.GetLines(),
+			Waived: b.GetWaived(), Compared: b.GetCompared(), Asked: b.GetAsked(),
+		}
 	case *tallyv1.LedgerCommand_CloseBatch:
 		return ledger.CloseBatch{Batch: k.CloseBatch.GetBatch()}
 	case *tallyv1.LedgerCommand_Opaque:

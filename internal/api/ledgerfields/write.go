@@ -30,7 +30,10 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 		m = Write(c.Command)
 		m.RunLine = &tallyv1.RunLine{Run: c.Run, Turn: c.Turn, Place: c.Place}
 	case ledger.BeginRun:
-		m.Kind = &tallyv1.LedgerCommand_BeginRun{BeginRun: &tallyv1.BeginRunCommand{Batch: text(c.Batch), Run: c.Run, Paid: c.Paid[:], File: c.File[:], Lines: c.Lines, Waived: c.Waived}}
+		m.Kind = &tallyv1.LedgerCommand_BeginRun{BeginRun: &tallyv1.BeginRunCommand{
+			Batch: text(c.Batch), Run: c.Run, Paid: c.Paid[:], File: c.File[:], Lines: c.Lines,
+			Waived: c.Waived, Compared: c.Compared, Asked: c.Asked,
+		}}
 	case ledger.CloseBatch:
 		m.Kind = &tallyv1.LedgerCommand_CloseBatch{CloseBatch: &tallyv1.CloseBatchCommand{Batch: text(c.Batch)}}
 	case ledger.Referenced:

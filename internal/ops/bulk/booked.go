@@ -16,6 +16,15 @@ func chainOf(names []ledger.Digest) (chain ledger.Digest) {
 	return chain
 }
 
+// chainWith is the chain of the file's first lines, and then of some that are listed.
+func (j *Job) chainWith(first uint32, listed []ledger.BookedLine) ledger.Digest {
+	chain := chainOf(j.names[:min(int(first), len(j.names))])
+	for _, line := range listed {
+		chain = ledger.Chain(chain, line.Name)
+	}
+	return chain
+}
+
 func placesFrom(first, end int) []uint32 {
 	places := make([]uint32, end-first)
 	for i := range places {
@@ -34,15 +43,14 @@ func (j *Job) findUnbooked(ctx context.Context, state ledger.BatchState) (paid l
 	if paid = chainOf(j.names[:min(booked, lines)]); paid == state.Paid && booked <= lines {
 		return paid, placesFrom(booked, lines), nil
 	}
-	listed, err := j.listBooked(ctx, state)
+	listed, err := j.listBooked(ctx, j.Batch, state)
 	if err != nil {
 		return paid, nil, err
 	}
 	unlisted := min(int(state.Unlisted), lines)
-	paid = chainOf(j.names[:unlisted])
+	paid = j.chainWith(state.Unlisted, listed)
 	unmatched := make(map[ledger.Digest]uint32, len(listed))
 	for _, line := range listed {
-		paid = ledger.Chain(paid, line.Name)
 		unmatched[line.Name]++
 	}
 	switch {
@@ -51,7 +59,7 @@ func (j *Job) findUnbooked(ctx context.Context, state ledger.BatchState) (paid l
 		return paid, nil, fmt.Errorf("%s %w, or not in their order, and %s. The batch %s is closed, and the ledger no longer lists its first %d lines. "+
 			"Put them first, in the order in which they were paid, or pay only new lines under another name", j.File.Name, ErrChanged, j.nothingSent(), j.Batch, state.Unlisted)
 	default:
-		return paid, nil, errRival
+		return paid, nil, errMoved
 	}
 	for place := unlisted; place < lines; place++ {
 		if name := j.names[place]; unmatched[name] > 0 {
@@ -74,17 +82,17 @@ func (j *Job) findUnbooked(ctx context.Context, state ledger.BatchState) (paid l
 }
 
 // listBooked gives the lines that a state counts and still lists. The list only grows, so later answers serve.
-func (j *Job) listBooked(ctx context.Context, state ledger.BatchState) ([]ledger.BookedLine, error) {
+func (j *Job) listBooked(ctx context.Context, batch string, state ledger.BatchState) ([]ledger.BookedLine, error) {
 	count := int(state.Booked) - int(state.Unlisted)
 	listed := make([]ledger.BookedLine, 0, min(max(count, 0), len(j.names)))
 	for len(listed) < count {
-		answer, err := j.ask(ctx, ledger.BookedLinesQuery(j.Batch, state.Unlisted+uint32(len(listed))))
+		answer, err := j.ask(ctx, ledger.BookedLinesQuery(batch, state.Unlisted+uint32(len(listed))))
 		if err != nil {
-			return nil, fmt.Errorf("list the lines that the batch %s has paid: %w", j.Batch, err)
+			return nil, fmt.Errorf("list the lines that the batch %s has paid: %w", batch, err)
 		}
 		page, err := ledger.ParseBookedLines(answer)
 		if err != nil || len(page) == 0 {
-			return nil, errRival // They were forgotten meanwhile.
+			return nil, errMoved // They were forgotten meanwhile.
 		}
 		listed = append(listed, page[:min(len(page), count-len(listed))]...)
 	}
@@ -114,7 +122,7 @@ func (j *Job) stopForChanges(ctx context.Context, changed []ledger.BookedLine, l
 		}
 	}
 	for _, place := range left {
-		line := j.File.Line(int(place))
+		line := j.line(place)
 		traits := traitsOf(line.Row, line.Command())
 		for i := range paid {
 			if p := &paid[i]; p.traits.likeness(traits) > p.best {

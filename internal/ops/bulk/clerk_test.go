@@ -150,7 +150,7 @@ func (c *clerk) send(name string, file []bill) {
 	}
 	for i, b := range file {
 		refused := slices.ContainsFunc(append(s.Refused, s.Unknown...), func(r Refusal) bool { return r.Line == i+2 })
-		if !refused && !slices.ContainsFunc(c.paid[b.payee], func(p payment) bool { return p.amount == b.amount }) {
+		if !refused && !slices.ContainsFunc(c.paid[b.payee], func(p booking) bool { return p.amount == b.amount }) {
 			c.t.Errorf("%+v is called paid, and is not", b)
 		}
 	}

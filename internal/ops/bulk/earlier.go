@@ -20,7 +20,7 @@ import (
 // by ids left an empty account, whose number follows from the same, and a progress file. Those are stored, so the
 // hashes here must stay as the releases computed them.
 
-// checkEarlierReleases refuses a name that an earlier release has used, and without Again a file that one has sent.
+// checkEarlierReleases refuses a name that an earlier release has used, and without Again or Repeats a file that one has sent.
 func (j *Job) checkEarlierReleases(ctx context.Context) error {
 	commands := j.commands
 	used, err := j.findTrace(ctx, earlierKey("batch", []byte(j.Batch)), []byte("tally batch\n"+j.Batch+"\n"), j.File.Name+"."+j.Batch)
@@ -31,7 +31,7 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 		rest, err := j.describeRest(ctx, j.Batch)
 		return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
 	}
-	if j.Again {
+	if j.Again || j.Repeats != "" {
 		return nil
 	}
 	sent, err := j.findTrace(ctx, ledger.Digest(commands[:]), slices.Concat([]byte("tally bulk\n"), commands[:]), j.File.Name)

@@ -20,7 +20,7 @@ func TestAFileThatWentByIDsIsNotPaidAgain(t *testing.T) {
 	const claim = 11717580663332143615 // the account that the second release opens when "admin" sends this file
 	w := newWorld(t, 3)
 	w.must(ledger.Open{Account: claim}, pay(1, 2, 7))
-	w.begin(4, nil)
+	w.begin(newest, nil)
 	j := w.job("rent", "1,2,7")
 	j.Cluster = admin{w}
 	w.want(j, "by an earlier release", "histories show", "--again")
@@ -54,7 +54,7 @@ func TestABatchThatWasInterruptedBeforeTheSwitchIsNeverResumed(t *testing.T) {
 	w := newWorld(t, 3)
 	claim := sha256.Sum256([]byte("tally batch\nfeb\n" + user))
 	w.must(ledger.Open{Account: binary.BigEndian.Uint64(claim[:]) | 1<<63}, pay(1, 3, 1))
-	w.begin(4, nil)
+	w.begin(newest, nil)
 	w.must(pay(1, 3, 100))
 	w.want(again(w.job("feb", "1,3,1 1,2,1 1,3,100")), "the batch feb was sent before, by an earlier release")
 	w.want(w.job("rest", "1,2,1 1,3,100"), "1 of its unpaid lines")
@@ -67,7 +67,7 @@ func TestALineFromBeforeTheUpgradeIsNotPaidAgainHoweverBusyItsAccountIs(t *testi
 	file, line := ledger.Digest{1}, pay(1, 2, 8)
 	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2}, ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line})
 	w.must(pay(1, 2, 900)) // as a line that went by its id
-	w.begin(4, nil)
+	w.begin(newest, nil)
 	w.want(w.job("others", strings.Repeat("1,2,1 ", 17_000)), "ok")
 	w.want(w.job("again", "1,2,8 1,2,900"), "2 of its unpaid lines")
 	w.wantPaid(2, 17_908)
@@ -84,7 +84,7 @@ func TestLinesThatAnEarlierReleaseHasRetriedAreNotCalledRefused(t *testing.T) {
 		w.apply(ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line}.Encode())
 		w.apply(ledger.Open{Account: 900}.Encode())
 	}
-	w.begin(4, nil)
+	w.begin(newest, nil)
 	w.wantPaid(900, 8)
 	w.want(j, "None of its lines is left")
 }

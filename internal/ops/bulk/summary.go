@@ -20,11 +20,12 @@ type Summary struct {
 	BookedBefore int `json:"booked_before"`
 	RefusedCount int `json:"refused_count"`
 	// UnknownCount counts the lines that moved nothing, because the ledger cannot know whether it booked them before.
-	UnknownCount int       `json:"unknown_count"`
-	Refused      []Refusal `json:"refused"`
-	Unknown      []Refusal `json:"unknown"`
-	Overlaps     []Overlap `json:"overlaps"`
-	Changed      []Change  `json:"changed"`
+	UnknownCount int          `json:"unknown_count"`
+	Refused      []Refusal    `json:"refused"`
+	Unknown      []Refusal    `json:"unknown"`
+	Overlaps     []Overlap    `json:"overlaps"`
+	Uncompared   []Uncompared `json:"uncompared"`
+	Changed      []Change     `json:"changed"`
 }
 
 // Refusal is a line that is in the log, and that the ledger did not book.
@@ -38,6 +39,14 @@ type Refusal struct {
 type Overlap struct {
 	Line    int    `json:"line"`
 	Index   uint64 `json:"index,string"`
+	Command string `json:"command"`
+}
+
+// Uncompared is an unpaid line that may equal a payment of which the ledger has no note.
+type Uncompared struct {
+	Line int `json:"line"`
+	// Reason is why neither of its accounts' histories was read: denied, pruned, archive_unavailable or out_of_time.
+	Reason  string `json:"reason"`
 	Command string `json:"command"`
 }
 
@@ -63,7 +72,7 @@ func (c Change) String() string {
 }
 
 func newSummary(commands int) Summary {
-	return Summary{Commands: commands, Refused: []Refusal{}, Unknown: []Refusal{}, Overlaps: []Overlap{}, Changed: []Change{}}
+	return Summary{Commands: commands, Refused: []Refusal{}, Unknown: []Refusal{}, Overlaps: []Overlap{}, Uncompared: []Uncompared{}, Changed: []Change{}}
 }
 
 // count takes the counts from a state of the batch, and the refusals of its run.

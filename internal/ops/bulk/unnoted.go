@@ -1,11 +1,12 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,164 +16,217 @@ import (
 )
 
 // The ledger has no note of payments from before its version 4, nor of those that it has forgotten at a bound. They show only
-// in histories, so the sender reads those, within a limit. What it finds can only stop a line.
-const (
-	maxMovements  = 100_000 // of the debited accounts, and as many of the credited ones
-	fewMovements  = 100     // the least that is read of an account, since each costs a request
-	movementBytes = 512     // A longer command counts as several movements.
-)
+// in histories, so the sender reads those (histories.go), and compares what it finds as the ledger would.
 
-// unnoted is the owner's payments that were found in a stretch of the log.
+// unnoted is the owner's payments, outside the batch, that were found in a stretch of the log and that a line makes too.
 type unnoted struct {
 	*Job
 	since, until uint64
+	own          []ledger.BookedLine
+	holds        map[ledger.HoldID]route // that the lines post
+	amounts      map[int64]bool          // of the lines
+	numbers      map[string]bool         // their references, as in sightings
 
-	mu           sync.Mutex
-	any, plain   map[ledger.Transfer]uint64 // the newest entry of each payment, and the newest without a reference
-	referenced   map[numberedPayment]referencedEntry
-	readToItsEnd map[uint64]bool
-	pruned       []client.HistoryQuery // where histories go on in the archive
+	mu    sync.Mutex
+	found map[payment]*sightings // It has a key for each payment of the lines.
 }
 
-type numberedPayment struct {
-	ledger.Transfer
-	unpadded string
+type route struct{ from, to uint64 }
+
+type payment struct {
+	route
+	amount int64
 }
 
-type referencedEntry struct {
+func paymentOf(t ledger.Transfer) payment { return payment{route{t.From, t.To}, t.Amount} }
+
+// sightings are the newest entries that made one payment.
+type sightings struct {
+	newest uint64
+	// under has them by their reference's text without leading zeros, which is empty for those that had none.
+	under map[string]sighting
+}
+
+type sighting struct {
 	ledger.Reference
 	entry uint64
+	held  bool // it is a hold, which its own post does not repeat
 }
 
 // findUnnoted raises each line's entry to that of an equal payment from since up to, and without, until.
-// It says whether every line was compared with all of those.
-func (j *Job) findUnnoted(ctx context.Context, places []uint32, entries []uint64, since, until uint64) (whole bool, err error) {
+// It gives the other lines that it could not compare with all of those.
+func (j *Job) findUnnoted(ctx context.Context, state standing, places []uint32, entries []uint64, since, until uint64) (uncompared []Uncompared, err error) {
 	if since >= until {
-		return true, nil
+		return nil, nil
 	}
-	whole, err = j.searchHistories(ctx, places, entries, since, until, maxMovements)
-	// The user will take out the listed lines and send the others. If this file was paid before, it has itself made the histories long.
-	if err == nil && !whole && slices.Max(entries) >= max(since, 1) {
-		return j.searchHistories(ctx, places, entries, since, until, maxMovements+2*len(places))
-	}
-	return whole, err
-}
-
-func (j *Job) searchHistories(ctx context.Context, places []uint32, entries []uint64, since, until uint64, movements int) (whole bool, _ error) {
-	u := &unnoted{
-		Job: j, since: since, until: until, any: map[ledger.Transfer]uint64{}, plain: map[ledger.Transfer]uint64{},
-		referenced: map[numberedPayment]referencedEntry{}, readToItsEnd: map[uint64]bool{},
-	}
-	// A debited account may be too busy, or closed to a sender that has only a mandate. The credited one shows the same payment.
-	for _, side := range []func(ledger.Transfer) uint64{func(t ledger.Transfer) uint64 { return t.From }, func(t ledger.Transfer) uint64 { return t.To }} {
-		accounts := u.choose(places, side)
-		queries := make([]client.HistoryQuery, len(accounts))
-		for i, account := range accounts {
-			queries[i] = client.HistoryQuery{Account: account, Limit: movements / len(accounts), SkipArchive: true, Patience: j.Patience}
-		}
-		if err := u.readAll(ctx, queries); err != nil {
-			return false, err
+	u := &unnoted{Job: j, since: since, until: until, amounts: map[int64]bool{}, numbers: map[string]bool{"": true}, found: map[payment]*sightings{}}
+	if until > state.Began {
+		if u.own, err = j.listBooked(ctx, j.Batch, state.BatchState); err != nil {
+			return nil, err
 		}
 	}
-	// Each movement in the archive may take a request of its own, and an archive that is away must not hold up every file.
-	briefly, cancel := context.WithTimeout(ctx, j.Patience/2)
-	defer cancel()
-	if _ = u.readAll(briefly, u.pruned); ctx.Err() != nil {
-		return false, ctx.Err()
+	if u.holds, err = j.findHolds(ctx, places); err != nil {
+		return nil, err
 	}
-	whole = true
-	for i, place := range places {
-		plain, reference := ledger.Unwrap(j.File.Line(int(place)).Command())
-		for _, payment := range ledger.PaymentsOf(plain) {
-			entries[i] = max(entries[i], u.equal(payment, reference))
-			whole = whole && (u.readToItsEnd[payment.From] || u.readToItsEnd[payment.To])
-		}
-	}
-	return whole, nil
-}
-
-// choose gives one side's accounts of the first payments that no history has settled yet.
-func (u *unnoted) choose(places []uint32, side func(ledger.Transfer) uint64) (accounts []uint64) {
-	chosen := map[uint64]bool{}
+	routes := map[route]bool{}
 	for _, place := range places {
-		plain, _ := ledger.Unwrap(u.File.Line(int(place)).Command())
-		for _, payment := range ledger.PaymentsOf(plain) {
-			if account := side(payment); !chosen[account] && !u.readToItsEnd[payment.From] {
-				if chosen[account], accounts = true, append(accounts, account); len(accounts) == maxMovements/fewMovements {
-					return accounts
-				}
+		line := u.dueOf(place)
+		u.numbers[ledger.Unpadded(line.Text)] = true
+		for _, t := range line.payments {
+			p := paymentOf(t)
+			u.found[p], u.amounts[p.amount], routes[p.route] = nil, true, true
+		}
+	}
+	read, err := u.readHistories(ctx, slices.SortedFunc(maps.Keys(routes), func(a, b route) int {
+		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
+	}))
+	if err != nil {
+		return nil, err
+	}
+	for i, place := range places {
+		due := u.dueOf(place)
+		var why string
+		for _, t := range due.payments {
+			p := paymentOf(t)
+			entries[i], why = max(entries[i], u.found[p].equal(due)), cmp.Or(why, read.lack(p.route))
+		}
+		if line := j.line(place); why != "" && entries[i] < max(since, 1) {
+			uncompared = append(uncompared, Uncompared{line.Row, why, ledger.Describe(line.Command())})
+		}
+	}
+	return uncompared, nil
+}
+
+// ownHold leaves out the placer, since only that may post a hold.
+func ownHold(id ledger.HoldID) ledger.HoldID {
+	id.Placer = ""
+	return id
+}
+
+// findHolds gives the accounts of the holds that some lines post, whether those stand or the lines place them.
+func (j *Job) findHolds(ctx context.Context, places []uint32) (map[ledger.HoldID]route, error) {
+	holds := map[ledger.HoldID]route{}
+	var posted []ledger.HoldID
+	for _, place := range places {
+		switch plain, reference := ledger.Unwrap(j.line(place).Command()); c := plain.(type) {
+		case ledger.Hold:
+			holds[ledger.HoldID{Reference: reference.Text}] = route{c.From, c.To}
+		case ledger.Post:
+			posted = append(posted, ownHold(c.Hold))
+		}
+	}
+	var mu sync.Mutex
+	asking, ctx := errgroup.WithContext(ctx)
+	asking.SetLimit(overlapQueries)
+	for _, id := range posted {
+		asking.Go(func() error {
+			hold, err := askFor[ledger.HoldState](ctx, j, ledger.HoldQuery(id))
+			if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
+				return nil
 			}
-		}
-	}
-	return accounts
-}
-
-func (u *unnoted) readAll(ctx context.Context, queries []client.HistoryQuery) error {
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(overlapQueries)
-	for _, query := range queries {
-		reading.Go(func() error { return u.read(ctx, query) })
-	}
-	return reading.Wait()
-}
-
-// read takes the query's Limit for that of all its pages.
-func (u *unnoted) read(ctx context.Context, query client.HistoryQuery) error {
-	for size, ended := fewMovements, false; !ended && query.Limit > 0; {
-		next, asked := query, time.Now()
-		next.Limit = min(size, query.Limit)
-		page, err := u.Cluster.History(ctx, next, u.fresh)
-		// Pages grow only while they are quick. A slow one is also asked of other voters, and their copies hold up the run's own questions.
-		if time.Since(asked) < u.Patience/50 {
-			size = min(4*size, maxMovements)
-		}
-		switch {
-		case errors.Is(err, client.ErrPruned) && query.SkipArchive:
-			u.mu.Lock()
-			defer u.mu.Unlock()
-			query.SkipArchive = false
-			u.pruned = append(u.pruned, query)
-			return nil
-		case errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrDenied):
-			return nil
-		case err != nil && !errors.Is(err, client.ErrNotFound):
+			mu.Lock()
+			defer mu.Unlock()
+			holds[id] = route{hold.From, hold.To}
 			return err
-		}
-		query.Start, ended = page.Next, page.Next == nil || *page.Next < u.since
-		u.mu.Lock()
-		for _, m := range page.Movements {
-			query.Limit -= 1 + len(m.Entry.Command)/movementBytes
-			u.note(query.Account, m)
-		}
-		u.readToItsEnd[query.Account] = u.readToItsEnd[query.Account] || ended
-		u.mu.Unlock()
+		})
 	}
-	return nil
+	return holds, asking.Wait()
 }
 
-func (u *unnoted) note(account uint64, m client.Movement) {
-	if m.Index < u.since || m.Index >= u.until || m.Step.Command == nil || verify.Owner(m.Entry.Submitter) != verify.Owner(u.Cluster.Name()) {
+// due is the payments by which a line could repeat another, and the reference under which they are compared.
+type due struct {
+	ledger.Reference
+	payments []ledger.Transfer
+	posts    bool
+}
+
+func (u *unnoted) dueOf(place uint32) (line due) {
+	var plain ledger.Command
+	plain, line.Reference = ledger.Unwrap(u.line(place).Command())
+	if post, is := plain.(ledger.Post); is {
+		if hold, placed := u.holds[ownHold(post.Hold)]; placed {
+			plain, line.Text = post.Payment(hold.from, hold.to, line.Text)
+			line.posts = true
+		}
+	}
+	if ledger.MayRepeat(plain) {
+		line.payments = ledger.PaymentsOf(plain)
+	}
+	return line
+}
+
+// post is one whose accounts are not known until its hold is found, further back in the same history.
+type post struct {
+	ledger.Post
+	sighting
+}
+
+// note takes the next older movement of a history.
+func (u *unnoted) note(h *history, m client.Movement) {
+	if m.Step.Command == nil || verify.Owner(m.Entry.Submitter) != verify.Owner(u.Cluster.Name()) {
 		return
 	}
 	plain, reference := ledger.Unwrap(m.Step.Command)
-	for _, payment := range slices.DeleteFunc(ledger.PaymentsOf(plain), func(t ledger.Transfer) bool { return t.From != account && t.To != account }) {
-		u.any[payment] = max(u.any[payment], m.Index)
-		if key := (numberedPayment{payment, ledger.Unpadded(reference.Text)}); reference.Text == "" {
-			u.plain[payment] = max(u.plain[payment], m.Index)
-		} else if m.Index > u.referenced[key].entry {
-			u.referenced[key] = referencedEntry{reference, m.Index}
+	hold, held := plain.(ledger.Hold)
+	if held {
+		for _, id := range []ledger.HoldID{{Index: m.Index}, {Reference: reference.Text}} {
+			if p, posted := h.posts[id]; posted {
+				paid, text := p.Payment(hold.From, hold.To, p.Text)
+				if text != p.Text {
+					p.Reference = reference
+				}
+				u.see(paid, p.sighting)
+				delete(h.posts, id)
+			}
 		}
+	}
+	if m.Index < u.since || m.Index >= u.until || lists(u.own, m.Index) {
+		return
+	}
+	switch c := plain.(type) {
+	case ledger.Post:
+		if u.amounts[c.Amount] {
+			h.posts[ownHold(c.Hold)] = post{c, sighting{Reference: reference, entry: m.Index}}
+		}
+	case ledger.Open:
+		if c.From != h.query.Account { // Each of its many accounts has this entry.
+			plain = ledger.Transfer{From: c.From, To: h.query.Account, Amount: c.Amount}
+		}
+	}
+	for _, t := range ledger.PaymentsOf(plain) {
+		u.see(t, sighting{reference, m.Index, held})
 	}
 }
 
-// equal compares as the ledger does with what it has noted.
-func (u *unnoted) equal(payment ledger.Transfer, reference ledger.Reference) uint64 {
-	if reference.Text == "" {
-		return u.any[payment]
+func (u *unnoted) see(t ledger.Transfer, seen sighting) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	s, wanted := u.found[paymentOf(t)]
+	if !wanted {
+		return
+	} else if s == nil {
+		s = &sightings{under: map[string]sighting{}}
+		u.found[paymentOf(t)] = s
 	}
-	booked := u.referenced[numberedPayment{payment, ledger.Unpadded(reference.Text)}]
-	if booked.Text == reference.Text && booked.Date.Equal(reference.Date) {
+	if number := ledger.Unpadded(seen.Text); u.numbers[number] && seen.entry > s.under[number].entry {
+		s.under[number] = seen
+	}
+	s.newest = max(s.newest, seen.entry)
+}
+
+// equal gives the newest entry that a line's reference does not tell apart from the line, or zero.
+func (s *sightings) equal(line due) uint64 {
+	if s == nil {
+		return 0
+	} else if line.Text == "" {
+		return s.newest
+	}
+	switch booked, plain := s.under[ledger.Unpadded(line.Text)], s.under[""].entry; {
+	case booked.Text == line.Text && line.posts && booked.held:
+		return plain
+	case booked.Text == line.Text && !line.posts && booked.Date.Equal(line.Date):
 		return 0 // The ledger will not book that reference again.
+	default:
+		return max(booked.entry, plain)
 	}
-	return max(booked.entry, u.plain[payment])
 }

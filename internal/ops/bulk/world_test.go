@@ -18,27 +18,30 @@ import (
 
 const user = "ann"
 
+var newest = ledger.New(user).Version()
+
 // world is the real ledger, with a log in place of a cluster. Its user is the issuer, and account 1 issues.
 type world struct {
 	t *testing.T
 
-	receipts sync.Map
+	receipts, memos sync.Map
 
 	mu      sync.Mutex
 	ledger  *ledger.Ledger
 	terms   machine.Terms
 	log     [][]byte
 	now     time.Time
-	paid    map[uint64][]payment // to each account
+	paid    map[uint64][]booking // to each account
 	booked  []client.Movement
+	history map[uint64][]int // each account's places among those
 	opened  map[uint64]bool
 	results map[ledger.Code]int
 	read    int               // bytes of answers
 	batchOf map[uint64]string // each run's
 }
 
-// payment is a transfer that was booked, by a batch or else by hand.
-type payment struct {
+// booking is a transfer that was booked, by a batch or else by hand.
+type booking struct {
 	ledger.Command
 	amount int64
 	batch  string
@@ -47,7 +50,8 @@ type payment struct {
 func newWorld(t *testing.T, version uint64) *world {
 	w := &world{
 		t: t, ledger: ledger.New(user), log: make([][]byte, 10), now: time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC), terms: machine.Terms{Version: 1},
-		paid: map[uint64][]payment{}, opened: map[uint64]bool{}, results: map[ledger.Code]int{}, batchOf: map[uint64]string{},
+		paid: map[uint64][]booking{}, opened: map[uint64]bool{}, results: map[ledger.Code]int{}, batchOf: map[uint64]string{},
+		history: map[uint64][]int{},
 	}
 	w.begin(version, nil)
 	w.must(ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2, Count: 200})
@@ -82,6 +86,11 @@ func (w *world) apply(data []byte) (client.Receipt, ledger.Code) {
 		w.note(command, "")
 		m := client.Movement{Step: ledger.Step{Command: command}}
 		m.Index, m.Entry = step.Index, verify.Entry{Submitter: user, Command: data}
+		for _, line := range step.Lines {
+			for account := line.Account; line.Covers(account); account++ {
+				w.history[account] = append(w.history[account], len(w.booked))
+			}
+		}
 		w.booked = append(w.booked, m)
 	}
 	return client.Receipt{Index: step.Index, Result: raw}, result.Code
@@ -102,7 +111,7 @@ func (w *world) note(command ledger.Command, batch string) {
 	default:
 		plain, _ := ledger.Unwrap(c)
 		if t, is := plain.(ledger.Transfer); is {
-			w.paid[t.To] = append(w.paid[t.To], payment{c, t.Amount, batch})
+			w.paid[t.To] = append(w.paid[t.To], booking{c, t.Amount, batch})
 		}
 	}
 }
@@ -123,6 +132,9 @@ func (w *world) save(c client.Command) client.Receipt {
 	}
 	receipt, _ := w.apply(c.Data)
 	w.receipts.Store(c.ID, receipt)
+	if len(c.Attachment) > 0 {
+		w.memos.Store(receipt.Index, c.Attachment)
+	}
 	return receipt
 }
 
@@ -161,6 +173,9 @@ func (w *world) Entry(_ context.Context, index uint64, _ client.Freshness) (foun
 		return found, client.ErrNotFound
 	}
 	found.Entry = verify.Entry{Command: w.log[index]}
+	if memo, has := w.memos.Load(index); has {
+		found.Entry.Attachment = memo.([]byte)
+	}
 	w.read += len(w.log[index])
 	return found, nil
 }
@@ -175,10 +190,9 @@ func (w *world) Balance(_ context.Context, account uint64, _ client.Freshness) (
 func (w *world) History(_ context.Context, query client.HistoryQuery, _ client.Freshness) (page client.History, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, m := range slices.Backward(w.booked) {
+	for _, place := range slices.Backward(w.history[query.Account]) {
+		m := w.booked[place]
 		if query.Start != nil && m.Index > *query.Start {
-			continue
-		} else if _, touched := m.Step.Command.Change(query.Account); !touched {
 			continue
 		} else if len(page.Movements) == min(query.Limit, 1000) {
 			page.Next = &m.Index
@@ -205,17 +219,36 @@ func (d *dying) SubmitAsync(ctx context.Context, c client.Command, done func(cli
 	return d.world.SubmitAsync(ctx, c, done)
 }
 
-const header = "from,to,amount,reference,type\n"
+const header = "from,to,amount,reference,type,date,payee,memo\n"
 
 // job takes its rows with spaces between them.
 func (w *world) job(batch, rows string) *Job {
 	w.t.Helper()
-	text := header + strings.Join(strings.Fields(rows), "\n") + "\n"
+	return w.jobOf(batch, header+strings.Join(strings.Fields(rows), "\n")+"\n")
+}
+
+func (w *world) jobOf(batch, text string) *Job {
+	w.t.Helper()
+	if strings.HasPrefix(text, header) {
+		text = strings.ReplaceAll(text, ",", ";") // so that no reference could be part of an amount
+	}
 	file, err := bulkfile.Read("pay.csv", strings.NewReader(text), bulkfile.Format{})
 	if err != nil {
 		w.t.Fatal(err)
 	}
 	return &Job{Cluster: w, File: file, Batch: batch, Patience: time.Minute}
+}
+
+func through(c Cluster, j *Job) *Job {
+	j.Cluster = c
+	return j
+}
+
+// flood makes payments by hand that equal no line.
+func (w *world) flood(payments int) {
+	for range payments {
+		w.must(pay(1, 9, 1))
+	}
 }
 
 func again(j *Job) *Job {
@@ -229,7 +262,7 @@ func (w *world) want(j *Job, texts ...string) Summary {
 	s, err := j.Run(w.t.Context())
 	got := fmt.Sprintf("ok, %d booked, %d before, %d refused %v", s.Booked, s.BookedBefore, s.RefusedCount, s.Refused)
 	if err != nil {
-		got = fmt.Sprint(err, s.Overlaps)
+		got = fmt.Sprint(err, s.Overlaps, s.Uncompared)
 	}
 	for _, text := range texts {
 		if !strings.Contains(got, text) {

@@ -11,9 +11,7 @@ import (
 )
 
 func (a *app) batchCommand() *cobra.Command {
-	command := &cobra.Command{Use: "batch", Short: "List or close your unfinished batches", Example: "  tally batch list"}
-	command.AddCommand(a.batchListCommand(), a.batchCloseCommand())
-	return command
+	return parent("batch", "List or close your unfinished batches", a.batchListCommand(), a.batchCloseCommand())
 }
 
 type openBatch struct {

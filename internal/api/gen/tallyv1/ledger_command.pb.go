@@ -1220,7 +1220,7 @@ func (x *RangeCommand) GetOwner() string {
 type BeginRunCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	// A random number other than zero.
+	// A random number. With zero, and asked, the command only ends a run of another file.
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The chain of the lines that the batch has booked.
 	Paid []byte `protobuf:"bytes,3,opt,name=paid,proto3" json:"paid,omitempty"`
@@ -1229,7 +1229,11 @@ type BeginRunCommand struct {
 	// How many lines this run sends.
 	Lines uint32 `protobuf:"varint,5,opt,name=lines,proto3" json:"lines,omitempty"`
 	// Equal payments and files in the entries below this index do not stop the batch.
-	Waived        uint64 `protobuf:"varint,6,opt,name=waived,proto3" json:"waived,omitempty"`
+	Waived uint64 `protobuf:"varint,6,opt,name=waived,proto3" json:"waived,omitempty"`
+	// The sender has compared the run's lines with every payment below this index.
+	Compared uint64 `protobuf:"varint,7,opt,name=compared,proto3" json:"compared,omitempty"`
+	// The index of a barrier from when the user asked for the run, or zero for now. A later stop or correction wins.
+	Asked         uint64 `protobuf:"varint,8,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1306,20 @@ func (x *BeginRunCommand) GetLines() uint32 {
 func (x *BeginRunCommand) GetWaived() uint64 {
 	if x != nil {
 		return x.Waived
+	}
+	return 0
+}
+
+func (x *BeginRunCommand) GetCompared() uint64 {
+	if x != nil {
+		return x.Compared
+	}
+	return 0
+}
+
+func (x *BeginRunCommand) GetAsked() uint64 {
+	if x != nil {
+		return x.Asked
 	}
 	return 0
 }
@@ -1673,14 +1691,16 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04H\x01R\x04last\x88\x01\x01\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05ownerB\b\n" +
 	"\x06_firstB\a\n" +
-	"\x05_last\"\x8f\x01\n" +
+	"\x05_last\"\xc1\x01\n" +
 	"\x0fBeginRunCommand\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\tR\x05batch\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x04R\x03run\x12\x12\n" +
 	"\x04paid\x18\x03 \x01(\fR\x04paid\x12\x12\n" +
 	"\x04file\x18\x04 \x01(\fR\x04file\x12\x14\n" +
 	"\x05lines\x18\x05 \x01(\rR\x05lines\x12\x16\n" +
-	"\x06waived\x18\x06 \x01(\x04R\x06waived\"E\n" +
+	"\x06waived\x18\x06 \x01(\x04R\x06waived\x12\x1a\n" +
+	"\bcompared\x18\a \x01(\x04R\bcompared\x12\x14\n" +
+	"\x05asked\x18\b \x01(\x04R\x05asked\"E\n" +
 	"\aRunLine\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +

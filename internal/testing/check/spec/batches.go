@@ -8,13 +8,14 @@ import (
 )
 
 type batch struct {
-	Run    // the newest, with the batch's own waiver
-	began  uint64
-	chain  Digest
-	list   list
-	open   bool
-	done   uint32
-	booked uint32 // of the newest run's lines
+	Run     // the newest, with the batch's own waiver
+	began   uint64
+	decided uint64
+	chain   Digest
+	list    list
+	open    bool
+	done    uint32
+	booked  uint32 // of the newest run's lines
 }
 
 func digest(parts ...[]byte) Digest {
@@ -56,9 +57,22 @@ func (p *payer) running(run uint64) *batch {
 	return nil
 }
 
-// blind reports whether payments since the batch began are forgotten, and not waived.
-func (p *payer) blind(b *batch, waiver uint64) bool {
-	return p.forgotten > b.began && p.forgotten >= waiver
+// gap is the newest entry without notes that stops a run of b, or 0.
+func (l *Ledger) gap(b *batch, run Run) uint64 {
+	forgotten, from := l.payer().forgotten, b.began+1
+	if l.version >= 5 {
+		forgotten, from = max(forgotten, l.notesBegan), run.Compared
+	}
+	if forgotten < max(from, run.Waived) {
+		return 0
+	}
+	return forgotten
+}
+
+func (l *Ledger) decide(b *batch, index uint64) {
+	if l.version >= 5 {
+		b.decided = max(b.decided, index)
+	}
 }
 
 func (p *payer) setOpen(b *batch, open bool) {
@@ -82,7 +96,19 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 	} else if holder != nil {
 		return invalid
 	}
-	run.Waived = max(b.Waived, min(run.Waived, l.index))
+	run.Waived, run.Compared, run.Asked = min(run.Waived, l.index), min(run.Compared, l.index), min(cmp.Or(run.Asked, l.index), l.index)
+	if l.version < 5 || run.File == b.File {
+		run.Waived, run.Compared = max(run.Waived, b.Waived), max(run.Compared, b.Compared)
+	}
+	switch joins := b.ID != 0 && run.File == b.File; {
+	case !joins && run.Asked <= b.decided:
+		return displaced
+	case run.ID == 0:
+		if !joins {
+			b.ID, b.decided = 0, run.Asked-1
+		}
+		return when(!begun, noBatch)
+	}
 	var twin uint64
 	for _, other := range p.batches {
 		if other != b && other.File == run.File && other.chain != (Digest{}) {
@@ -95,14 +121,15 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 	case run.Lines > 0 && twin > 0 && twin >= run.Waived:
 		l.entry = twin
 		return overlap
-	case run.Lines > 0 && begun && p.blind(b, run.Waived):
-		l.entry = p.forgotten
+	case run.Lines > 0 && l.gap(b, run) > 0:
+		l.entry = l.gap(b, run)
 		return tooOld
 	case !begun && uint64(len(p.batches)+len(l.files[l.submitter])) >= l.bound("files"), run.Lines > 0 && !l.hasRoom(b, int(run.Lines)):
 		return full
 	}
 	b.Run, b.done, b.booked, p.batches[name] = run, 0, 0, b
 	p.setOpen(b, run.Lines > 0)
+	l.decide(b, run.Asked)
 	l.meet(l.submitter)
 	return OK
 }
@@ -133,18 +160,19 @@ func (p *payer) openBlocks() (blocks int) {
 func (l *Ledger) runLine(c Command) Code {
 	p := l.payer()
 	b := p.running(c.Turn.Run)
-	if b == nil || p.blind(b, b.Waived) {
+	if b == nil || l.gap(b, b.Run) > 0 {
 		return displaced
 	}
 	if l.done = b.done; c.Turn.Number != b.done+1 || c.Turn.Number > b.Lines {
 		return outOfTurn
 	}
 	b.done, l.done = c.Turn.Number, c.Turn.Number
+	paid := l.asPaid(c)
 	code := l.lineInTurn(b, c)
 	if code != OK && code != Duplicate {
 		return code
 	}
-	l.noteLine(b, c, code == OK)
+	l.noteLine(b, paid, code == OK)
 	b.chain = Extend(b.chain, c)
 	if b.booked++; b.booked == b.Lines {
 		p.setOpen(b, false)
@@ -161,7 +189,7 @@ func (l *Ledger) lineInTurn(b *batch, c Command) Code {
 		l.entry = equal
 		return overlap
 	}
-	if !l.hasRoom(b, cmp.Or(len(c.payments()), 1)) {
+	if !l.hasRoom(b, cmp.Or(len(l.asPaid(c).payments()), 1)) {
 		return full
 	}
 	return l.referenced(c)
@@ -174,6 +202,7 @@ func (l *Ledger) closeBatch(name string) Code {
 		return noBatch
 	}
 	b.ID = 0
+	l.decide(b, l.index)
 	p.setOpen(b, false)
 	return OK
 }

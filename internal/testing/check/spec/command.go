@@ -37,6 +37,11 @@ const (
 // A post or void that names the hold's placer has its own operation.
 const opPostOfPlacer, opVoidOfPlacer Op = 20, 21
 
+// A begin run with the marks of version 5 has its own too.
+const opBeginMarkedRun Op = 22
+
+func (r Run) marked() bool { return r.Compared != 0 || r.Asked != 0 }
+
 // NoDate is the date of an undated reference.
 const NoDate = -62_135_596_800_000
 
@@ -66,10 +71,10 @@ type Digest [16]byte
 
 // Run is one sender's attempt at a batch.
 type Run struct {
-	ID         uint64
-	Paid, File Digest
-	Lines      uint32
-	Waived     uint64
+	ID                      uint64
+	Paid, File              Digest
+	Lines                   uint32
+	Waived, Compared, Asked uint64
 }
 
 // Turn makes a command a line of a run.
@@ -209,6 +214,10 @@ func (c *Command) visit(x *codec) bool {
 	case OpBeginRun:
 		x.fields(&c.Name, &c.Run.ID, &c.Run.Paid, &c.Run.File, &c.Run.Lines, &c.Run.Waived)
 		return c.bare()
+	case opBeginMarkedRun:
+		x.fields(&c.Name, &c.Run.ID, &c.Run.Paid, &c.Run.File, &c.Run.Lines, &c.Run.Waived, &c.Run.Compared, &c.Run.Asked)
+		c.Op = OpBeginRun
+		return c.bare() && c.Run.marked()
 	case OpCloseBatch:
 		x.fields(&c.Name)
 		return c.bare()
@@ -236,6 +245,8 @@ func (c Command) Encode() []byte {
 	}
 	if c.ofPlacer() {
 		c.Op += opPostOfPlacer - OpPost
+	} else if c.Run.marked() {
+		c.Op = opBeginMarkedRun
 	}
 	x.out = append(x.out, byte(c.Op))
 	c.visit(&x)
@@ -318,7 +329,7 @@ func (c Command) valid(version uint64) bool {
 	case OpBeginFile:
 		return c.Count > 0
 	case OpBeginRun:
-		return validText(c.Name) && c.Run.ID != 0
+		return validText(c.Name) && (c.Run.ID != 0 || c.Run.Asked != 0)
 	case OpCloseBatch:
 		return validText(c.Name)
 	default:

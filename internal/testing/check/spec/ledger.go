@@ -105,7 +105,8 @@ type Ledger struct {
 	opened   map[string]uint64
 	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
-	payers map[string]*payer
+	payers     map[string]*payer
+	notesBegan uint64
 
 	// Of the entry that is being applied:
 	index     uint64
@@ -172,7 +173,11 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 		o.Code, o.Result = l.command(e.Command)
 	case record.KindFacts:
 		var timed bool
+		before := l.version
 		o.Result, timed = l.change(e)
+		if before < 4 && l.version >= 4 && len(l.accounts) > 0 {
+			l.notesBegan = e.Index
+		}
 		if timed {
 			l.expire()
 			l.forgetExcess()
@@ -190,7 +195,7 @@ var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: d
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)
-	if !ok || !c.Plain && l.secret == nil || c.needsVersion4() && l.version < 4 {
+	if !ok || !c.Plain && l.secret == nil || c.needsVersion4() && l.version < 4 || c.Run.marked() && l.version < 5 {
 		return malformed, []byte{1, byte(malformed)}
 	}
 	var debited, credited uint64
@@ -207,8 +212,9 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 	case c.Turn != nil:
 		code = l.runLine(c)
 	case c.valid(l.version):
+		paid := l.asPaid(c)
 		if code = l.referenced(c); code == OK && l.version >= 4 {
-			l.noteByHand(c)
+			l.noteByHand(paid)
 		}
 	}
 	switch {

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -10,6 +11,7 @@ type payment struct {
 	from, to            uint64
 	amount              int64
 	referenced, inBatch bool
+	runnerUp            bool // another batch has a newer row
 }
 
 type row struct {
@@ -46,10 +48,29 @@ func (l *Ledger) payer() *payer {
 	return l.payers[l.submitter]
 }
 
+// asPaid gives the command whose payments are noted and compared for c.
+func (l *Ledger) asPaid(c Command) Command {
+	if c.Op == OpOpen && l.version < 5 {
+		c.Op = OpNote
+	}
+	if c.Op != OpPost || l.version < 5 {
+		return c
+	}
+	if h := l.FindHold(c.Account, cmp.Or(c.Name, l.submitter), c.Earlier.Text, latest); h != nil && h.Placer == l.submitter {
+		if c.Op, c.Leg = OpTransfer, (Leg{From: h.From, To: h.To, Amount: c.Number}); c.Earlier.Text != "" {
+			c.Under = &Reference{Text: c.Earlier.Text}
+		}
+	}
+	return c
+}
+
 func (c Command) payments() (payments []payment) {
 	legs := map[Op][]Leg{OpTransfer: {c.Leg}, OpHold: {c.Leg}, OpLegs: c.Legs, OpReturn: {{From: c.To, To: c.From, Amount: c.Number}}}
+	for i := uint64(0); c.Op == OpOpen && c.Amount > 0 && i < uint64(c.Count); i++ {
+		legs[OpOpen] = append(legs[OpOpen], Leg{From: c.From, To: c.Account + i, Amount: c.Amount})
+	}
 	for _, leg := range legs[c.Op] {
-		payments = append(payments, payment{leg.From, leg.To, leg.Amount, c.Under != nil, c.Turn != nil})
+		payments = append(payments, payment{leg.From, leg.To, leg.Amount, c.Under != nil, c.Turn != nil, false})
 	}
 	return payments
 }
@@ -57,13 +78,21 @@ func (c Command) payments() (payments []payment) {
 func (r *row) countsFor(b *batch) bool { return r != nil && (r.batch != b || r.hides) }
 
 // newestEqual is the entry of the newest payment that is equal to a line of b, or 0. No schedule has lines of an earlier version's files.
-func (l *Ledger) newestEqual(b *batch, c Command) (entry uint64) {
+func (l *Ledger) newestEqual(b *batch, line Command) (entry uint64) {
+	var referenced uint64
+	c := l.asPaid(line)
 	payments := c.payments()
 	for _, like := range payments {
 		for _, like.inBatch = range []bool{false, true} {
-			for _, like.referenced = range []bool{false, c.Under == nil} {
-				if r := l.payer().newest[like]; r.countsFor(b) {
-					entry = max(entry, r.entry)
+			for _, like.referenced = range []bool{false, true} {
+				for _, like.runnerUp = range []bool{false, true} {
+					switch r := l.payer().newest[like]; {
+					case !r.countsFor(b):
+					case like.referenced && c.Under != nil:
+						referenced = max(referenced, r.entry)
+					default:
+						entry = max(entry, r.entry)
+					}
 				}
 			}
 		}
@@ -74,7 +103,7 @@ func (l *Ledger) newestEqual(b *batch, c Command) (entry uint64) {
 	other := c
 	for text := strings.TrimLeft(c.Under.Text, "0"); len(text) <= 63; text = "0" + text {
 		other.Under = &Reference{text, c.Under.Date}
-		if known := l.Booking(l.submitter, text, latest); known != nil && text != c.Under.Text && known.essence == other.essence() {
+		if known := l.Booking(l.submitter, text, latest); known != nil && text != c.Under.Text && (line.Op != OpPost && known.essence == other.essence() || l.version >= 5 && referenced >= known.Index) {
 			entry = max(entry, known.Index)
 		}
 	}
@@ -96,7 +125,12 @@ func (l *Ledger) noteLine(b *batch, c Command, paid bool) {
 	for _, made := range payments {
 		r := &row{payment: made, batch: b}
 		before := l.note(&b.list, r, "closed_lines", closedLists)
-		r.hides = before.countsFor(b) && before.entry >= b.Waived
+		if l.version >= 5 && before != nil && before.batch != b {
+			before.runnerUp = true
+			l.payer().newest[before.payment] = before
+		} else {
+			r.hides = before.countsFor(b) && before.entry >= b.Waived
+		}
 	}
 }
 

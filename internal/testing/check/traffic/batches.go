@@ -50,6 +50,10 @@ func (p *player) send(ctx context.Context, c spec.Command) bool {
 
 func (p *player) playRun(ctx context.Context, b *playedBatch) {
 	run := spec.Run{ID: rand.Uint64(), Paid: b.chain, File: spec.Digest{1, byte(rand.IntN(60))}, Lines: rand.Uint32N(6), Waived: anyOf(0, 0, p.saved.Load(), math.MaxUint64)}
+	if !oneIn(3) {
+		now := p.saved.Load()
+		run.Compared, run.Asked = anyOf(0, now/2, now, math.MaxUint64), anyOf(0, now/2, now+1, math.MaxUint64)
+	}
 	switch rand.IntN(30) {
 	case 0, 1:
 		run.ID = p.batches.any().run
@@ -57,6 +61,8 @@ func (p *player) playRun(ctx context.Context, b *playedBatch) {
 		run.Paid[0]++
 	case 4:
 		run.Lines = math.MaxUint32
+	case 5:
+		run.ID = 0
 	}
 	if p.send(ctx, spec.Command{Op: spec.OpBeginRun, Name: b.name, Run: run}) {
 		b.run = run.ID

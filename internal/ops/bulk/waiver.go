@@ -1,0 +1,155 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tally/ledger"
+)
+
+// waiver is the equal payments that the user has said should not stop this file.
+type waiver struct {
+	// named is the index below which all is waived by its number, or was when a run of this very file began.
+	// below is at least that, and takes in Again and Repeats.
+	named, below uint64
+	// repeated is the batch that Repeats names, whose own lines are waived too.
+	repeated ledger.BatchState
+	// suspects are the batches whose name the user may have meant. Again does not cover their lines.
+	suspects []suspect
+}
+
+type suspect struct {
+	ledger.OpenBatch
+	open bool
+}
+
+func (j *Job) readWaiver(ctx context.Context, state standing, began uint64) (w waiver, err error) {
+	if index := max(j.WaiveBefore, j.CheckedBefore); index > state.index {
+		return w, fmt.Errorf("the index %d lies past the end of the log, which is at %d, and nothing was sent", index, state.index)
+	}
+	if w.named = j.WaiveBefore; j.sameFile(state) {
+		w.named = max(w.named, state.Waived)
+	}
+	w.below = w.named
+	if j.Repeats != "" {
+		if w.repeated, err = j.readOther(ctx, j.Repeats); err != nil {
+			return w, err
+		} else if w.repeated.Began == 0 || w.repeated.Began >= began {
+			return w, fmt.Errorf("--repeats %s names no earlier batch of yours, and nothing was sent", j.Repeats)
+		}
+		w.below = max(w.below, w.repeated.Began+1)
+	}
+	if j.Again {
+		w.below = max(w.below, began)
+		w.suspects, err = j.findSuspects(ctx, state)
+	}
+	return w, err
+}
+
+func (j *Job) readOther(ctx context.Context, batch string) (ledger.BatchState, error) {
+	return askFor[ledger.BatchState](ctx, j, ledger.BatchQuery(batch, ledger.Digest{}))
+}
+
+func (j *Job) listBatches(ctx context.Context, query []byte) ([]ledger.OpenBatch, error) {
+	answer, err := j.ask(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	return ledger.ParseOpenBatches(answer)
+}
+
+// findSuspects gives the other batches that are unfinished, or have all but this one's name.
+func (j *Job) findSuspects(ctx context.Context, state standing) (suspects []suspect, _ error) {
+	for after, more := uint64(0), true; more; {
+		page, err := j.listBatches(ctx, ledger.OpenBatchesQuery(after))
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page {
+			suspects, after = append(suspects, suspect{b, true}), b.Began
+		}
+		more = len(page) == ledger.MaxOpenBatches
+	}
+	if state.marked {
+		newest, err := j.listBatches(ctx, ledger.NewestBatchesQuery())
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range newest {
+			if mistyped(b.Name, j.Batch) && !slices.Contains(suspects, suspect{b, true}) {
+				suspects = append(suspects, suspect{b, false})
+			}
+		}
+	}
+	return slices.DeleteFunc(suspects, func(s suspect) bool { return s.Name == j.Batch || s.Name == j.Repeats || s.Booked == 0 }), nil
+}
+
+var numbers, notLetters = regexp.MustCompile(`\d+`), regexp.MustCompile(`[^a-z]`)
+
+// mistyped says that two names have the same numbers, and differ at most in case, punctuation, leading zeros, and
+// a letter that is left out or has changed places with the next. A letter that is replaced may be the next in a series, as from jun to jul.
+func mistyped(a, b string) bool {
+	x, y := numbers.FindAllString(a, -1), numbers.FindAllString(b, -1)
+	runTogether := len(x) != len(y) && strings.Join(x, "") == strings.Join(y, "")
+	if !runTogether && !slices.EqualFunc(x, y, func(m, n string) bool { return ledger.Unpadded(m) == ledger.Unpadded(n) }) {
+		return false
+	}
+	a, b = notLetters.ReplaceAllString(strings.ToLower(a), ""), notLetters.ReplaceAllString(strings.ToLower(b), "")
+	if len(a) < len(b) {
+		a, b = b, a
+	}
+	for b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	return a == "" || a[1:] == b || len(a) >= 2 && a[1:2]+a[:1]+a[2:] == b
+}
+
+// lists says whether an entry is among a batch's booked lines.
+func lists(booked []ledger.BookedLine, entry uint64) bool {
+	_, has := slices.BinarySearchFunc(booked, entry, func(line ledger.BookedLine, entry uint64) int { return cmp.Compare(line.Entry, entry) })
+	return has
+}
+
+// excuseRepeats clears the entries that are lines of the repeated batch, and gives the index that waives those.
+func (j *Job) excuseRepeats(ctx context.Context, w waiver, entries []uint64, now uint64) (waived uint64, _ error) {
+	booked, err := j.listBooked(ctx, j.Repeats, w.repeated)
+	for i, entry := range entries {
+		if entry < now && lists(booked, entry) {
+			entries[i], waived = 0, max(waived, entry+1)
+		}
+	}
+	return max(waived, w.below), err
+}
+
+// checkSuspects stops a file that repeats a batch which the user may have meant to finish.
+func (j *Job) checkSuspects(ctx context.Context, w waiver, twin uint64, left []uint32, entries []uint64) error {
+	newest := max(twin, slices.Max(entries))
+	for _, s := range w.suspects {
+		if newest < max(s.Began, w.named) {
+			continue
+		}
+		state, err := j.readOther(ctx, s.Name)
+		if err != nil {
+			return err
+		}
+		booked, err := j.listBooked(ctx, s.Name, state)
+		if err != nil {
+			return err
+		}
+		repeats := j.listOverlaps(left, entries, func(entry uint64) bool { return entry >= w.named && lists(booked, entry) }) != 0
+		if !repeats && (twin != s.Began || twin < w.named) {
+			continue
+		}
+		why := "has nearly the same name"
+		if s.open {
+			why = "is unfinished"
+		}
+		return fmt.Errorf("%s %w, and %s. It repeats the batch %s, which %s, so --again does not cover it. If you meant that batch, give its name. "+
+			"If these are further payments, add --repeats %[4]s", j.File.Name, ErrOverlap, j.nothingSent(), s.Name, why)
+	}
+	return nil
+}

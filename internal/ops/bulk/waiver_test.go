@@ -1,0 +1,72 @@
+package bulk
+
+import (
+	"testing"
+)
+
+func TestAWaiverEndsWithItsFile(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint64{4, newest} {
+		w := newWorld(t, version)
+		w.must(pay(1, 2, 900), pay(1, 3, 5000))
+		w.want(again(w.job("may", "1,2,900 1,999,1")), "1 booked")
+		w.want(w.job("may", "1,2,900 1,999,1 1,3,5000"), "1 of its unpaid lines", "[{4 ")
+		w.wantPaid(3, 5000)
+	}
+}
+
+func TestALineThatWasWaivedDoesNotHideThePaymentThatItEquals(t *testing.T) {
+	w := start(t)
+	w.want(w.job("urgent", "1,2,900 1,4,1"), "ok")
+	w.want(again(w.job("may", "1,2,900")), "ok, 1 booked")
+	w.want(w.job("may", "1,2,900 1,2,900"), "1 of its unpaid lines")
+}
+
+func TestAgainDoesNotCoverABatchThatTheUserMayHaveMeant(t *testing.T) {
+	w := start(t)
+	const rows, mended = "1,2,30 1,999,30", "1,2,30 1,3,30"
+	w.want(again(w.job("payroll-2027-02", rows)), "1 refused")
+	for _, file := range []string{rows, mended} {
+		w.want(again(w.job("wages", file)), "payroll-2027-02, which is unfinished")
+	}
+	w.want(again(w.job("payroll-2027-02", mended)), "ok, 2 booked")
+	for _, file := range []string{rows, mended} {
+		w.want(again(w.job("payroll-2027-2", file)), "payroll-2027-02, which has nearly the same name")
+	}
+	w.wantPaid(2, 30)
+	w.want(again(w.job("payroll-2027-03", mended)), "ok, 2 booked")
+	w.want(followAdvice(t, again(w.job("payroll-2027-03b", mended))), "ok, 2 booked")
+}
+
+func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
+	w := start(t)
+	const rows = "1,2,30 1,3,30"
+	repeating := func(last, name string) *Job {
+		j := w.job(name, rows)
+		j.Repeats = last
+		return j
+	}
+	w.want(w.job("january", rows), "ok")
+	w.want(repeating("januray", "february"), "names no earlier batch")
+	w.interrupt(repeating("january", "february"), 1)
+	w.want(repeating("january", "february"), "ok, 2 booked")
+	w.want(repeating("january", "any-other-name"), "under another name")
+	w.must(pay(1, 3, 30))
+	w.want(repeating("february", "march"), "1 of its unpaid lines", "[{3 ", "add --waive-before")
+	w.wantPaid(2, 60)
+}
+
+func TestWhichNamesLookMistyped(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]bool{
+		"payroll-2027-2": true, "Payroll_2027_02": true, "payrol-2027-02": true, "pyaroll-2027-02": true, "payroll-202702": true,
+		"payroll-2027-03": false, "payroll-2028-02": false, "bonus-2027-02": false, "payroll": false,
+	} {
+		if mistyped(name, "payroll-2027-02") != want || mistyped("payroll-2027-02", name) != want {
+			t.Errorf("%s: want %v", name, want)
+		}
+	}
+	if mistyped("2027-jun", "2027-jul") {
+		t.Error("July is taken for June")
+	}
+}

@@ -1,0 +1,66 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"tally/ledger"
+)
+
+func TestARunIsRefusedIfItsComparisonLeavesAGap(t *testing.T) {
+	t.Parallel()
+	b := richBank(t, map[string]uint64{"payments": 64})
+	begin := ledger.BeginRun{Batch: "feb", Run: 1, Lines: 1}
+	b.want(ledger.TooOld, "ann", begin) // Nothing before the upgrade is noted.
+	begin.Compared = b.step.Index
+	for _, c := range bills(1, 65) {
+		b.want(ledger.OK, "ann", c)
+	}
+	begin.Compared = b.want(ledger.TooOld, "ann", begin).Entry
+	b.want(ledger.TooOld, "ann", begin)
+	begin.Compared++
+	b.want(ledger.OK, "ann", begin)
+	b = b.restored()
+	b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "feb", Run: 2, Lines: 1})
+	b.want(ledger.TooOld, "ann", ledger.BeginRun{Batch: "feb", Run: 3, Lines: 1, File: ledger.Digest{1}})
+}
+
+func TestWhatVersion5ChangesLeavesVersion4AsItWas(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[uint64]ledger.Code{4: ledger.OK, 5: ledger.Overlap} {
+		b := newBankOf(t, version, nil)
+		for _, c := range []ledger.Command{
+			ref("H", ledger.Hold{From: 10, To: 20, Amount: 9, Timeout: time.Hour}), ledger.Post{Hold: ledger.HoldID{Reference: "H"}, Amount: 2},
+			ledger.Open{Account: 11, Amount: 3, From: 10}, ref("000417", pay(10, 20, 4)), pay(10, 20, 5),
+		} {
+			b.want(ledger.OK, "ann", c)
+		}
+		b.start(ledger.OK, "feb", b.step.Index+1, pay(10, 30, 1)) // Another file's waiver.
+		file := []ledger.Command{pay(10, 20, 5)}
+		b.start(ledger.OK, "feb", 0, file...).send(want, file...)
+		file = []ledger.Command{pay(10, 20, 2), pay(10, 11, 3), dated("417", time.Time{}, pay(10, 20, 4))}
+		b.restored().start(ledger.OK, "mar", 0, file...).send(want, file...)
+	}
+	newBankOf(t, 4, nil).want(ledger.Malformed, "ann", ledger.BeginRun{Batch: "feb", Run: 1, Asked: 1})
+}
+
+func TestOfTwoFilesTheOneThatWasAskedForLaterHasTheBatch(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, nil)
+	begin := func(want ledger.Code, run uint64, file byte, asked uint64) {
+		t.Helper()
+		b.want(want, "ann", ledger.BeginRun{Batch: "feb", Run: run, File: ledger.Digest{file}, Lines: 1, Asked: asked})
+		b = b.restored()
+	}
+	begin(ledger.NoBatch, 0, 1, 10)
+	begin(ledger.OK, 1, 1, 10)
+	begin(ledger.Displaced, 0, 2, 10)
+	begin(ledger.OK, 0, 2, 11)
+	b.want(ledger.Displaced, "ann", ledger.RunLine{Run: 1, Turn: 1, Command: pay(10, 20, 1)})
+	begin(ledger.Displaced, 2, 1, 10)
+	begin(ledger.OK, 3, 2, 11)
+	begin(ledger.OK, 4, 2, 5)
+	b.want(ledger.OK, "ann", ledger.CloseBatch{Batch: "feb"})
+	begin(ledger.Displaced, 5, 2, b.step.Index)
+	begin(ledger.OK, 5, 2, 0)
+}
