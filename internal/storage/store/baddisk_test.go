@@ -71,17 +71,6 @@ func (f badPageFile) Truncate(size int64) error {
 	return f.File.Truncate(size)
 }
 
-func TestAnUnreadablePageIsWrittenWhole(t *testing.T) {
-	t.Parallel()
-	h := newHistory(900, 10)
-	fsys, s := h.stopped(t)
-	o := h.options(withBadPage(fsys, s.log, slotOf(t, s, 300).bytes.at))
-	o.Fetch = h.fetch
-	s = open(t, o)
-	h.check(t, s, 0)
-	testkit.Must(t, s.Err())
-}
-
 // withUnsyncedTail returns a killed node's folder, whose last three pages were written and never synced, and where those start.
 func (h *history) withUnsyncedTail(t *testing.T, boot byte) (*disk.Mem, *Store, Position) {
 	fsys := disk.NewMem()

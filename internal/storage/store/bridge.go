@@ -164,7 +164,7 @@ func (s *Store) bridgeAt(at Position) (*bridge, error) {
 			continue
 		}
 		file, err := disk.ReadFile(s.options.FS, s.log.bridgeName(start))
-		if err != nil && !disk.IsLost(err) && !disk.IsUnreadable(err) {
+		if err != nil && !disk.IsLost(err) {
 			return nil, err
 		}
 		if b, ok := parseBridge(file); ok && b.before < at+headerSize && at < b.resume {

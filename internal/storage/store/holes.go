@@ -90,7 +90,7 @@ func (s *Store) punchStretch(c checkpoint, st stretch) error {
 	gap := extent{from + headerSize, uint32(to - from - headerSize)}
 	header := encodeHeader(kindGap, gap, 0)
 	s.log.patchChunks(from, header[:])
-	if err := s.log.overwrite([]piece{{from, header[:]}}, nil); err != nil {
+	if err := s.log.overwrite([]piece{{from, header[:]}}); err != nil {
 		return s.classify(err)
 	}
 	s.gap = gap

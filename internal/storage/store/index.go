@@ -83,7 +83,7 @@ func (s *Store) tile(v *view, level int, n uint64) (*tile, error) {
 	}
 	t, err := s.loadTile(v, level, n, c)
 	if err != nil {
-		return nil, s.repairs.reportIndex(s.overtaken(v, err))
+		return nil, s.repairs.reportIndex(max(n<<((level+1)*tileHeight), v.indexed), s.overtaken(v, err))
 	}
 	s.cache.place(level, n, c.bytes.length, false).Store(t)
 	return t, nil

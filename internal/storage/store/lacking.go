@@ -18,8 +18,6 @@ import (
 // A repair gives the file its length before that, so the next start could not tell.
 const mendingSuffix = ".mending"
 
-const alarmDamaged = "disk_damaged"
-
 // lacking is the files of the log that are being mended, by first position.
 type lacking struct {
 	mu    sync.Mutex
@@ -215,7 +213,7 @@ func (m *repairer) noteMended(start Position, losses uint64) error {
 func (s *stream) lengthen(start, length Position) error {
 	s.writing.Lock() // A flush may be making it longer still.
 	defer s.writing.Unlock()
-	f, err := s.create(start)
+	f, err := s.create(s.name(start))
 	if err != nil {
 		return err
 	}

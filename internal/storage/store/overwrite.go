@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"maps"
-	"os"
 	"slices"
 
 	"tally/internal/storage/disk"
@@ -29,48 +28,39 @@ func (s *segments) byFile(pieces []piece) map[Position][]piece {
 	return files
 }
 
-// overwrite durably writes over earlier bytes of the stream. prepare, unless nil, is called for each range first.
-func (s *segments) overwrite(pieces []piece, prepare func(f disk.File, offset, length int64) error) error {
+// piecesFrom leaves out all that lies before a position.
+func piecesFrom(start Position, pieces []piece) (rest []piece) {
+	for _, p := range pieces {
+		if cut := max(start, p.at) - p.at; cut < Position(len(p.data)) {
+			rest = append(rest, piece{p.at + cut, p.data[cut:]})
+		}
+	}
+	return rest
+}
+
+// overwrite durably writes over earlier bytes of the stream, and touches no others.
+func (s *segments) overwrite(pieces []piece) error {
 	files := s.byFile(pieces)
 	for _, start := range slices.Sorted(maps.Keys(files)) {
-		f, err := s.create(start)
-		if err != nil {
-			return err
-		}
-		for _, p := range files[start] {
-			if err == nil && prepare != nil {
-				err = prepare(f, int64(p.at-start), int64(len(p.data)))
-			}
-			if err == nil {
-				_, err = f.WriteAt(p.data, int64(p.at-start))
-			}
-		}
-		if err == nil {
-			err = f.Sync()
-		}
-		if err := errors.Join(err, f.Close()); err != nil {
+		if err := s.writePieces(s.name(start), start, files[start]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// clearUnreadable zeroes each page of a range that cannot be read, twice. To write part of a page, the kernel must read the rest.
-func clearUnreadable(f disk.File, offset, length int64) error {
-	size, err := f.Size()
-	page := make([]byte, os.Getpagesize())
-	step := int64(len(page))
-	for at := offset - offset%step; err == nil && at < min(offset+length, size); at += step {
-		whole := page[:min(step, size-at)]
-		if _, err := f.ReadAt(whole, at); !disk.IsUnreadable(err) {
-			continue
-		}
-		if _, again := f.ReadAt(whole, at); disk.IsUnreadable(again) {
-			clear(whole)
-			_, err = f.WriteAt(whole, at)
+// writePieces durably writes to a file whose first byte is at a position.
+func (s *segments) writePieces(name string, start Position, pieces []piece) error {
+	f, err := s.create(name)
+	if err != nil {
+		return err
+	}
+	for _, p := range pieces {
+		if _, err := f.WriteAt(p.data, int64(p.at-start)); err != nil {
+			return errors.Join(err, f.Close())
 		}
 	}
-	return err
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // pastTheirFiles returns the files that end before a piece does, although it was written.

@@ -140,6 +140,7 @@ func (s *Store) readMending(v *view, buffer []byte, w row) error {
 		return err
 	}
 	if why := s.repairs.mendEntries(w.first / tileWidth); why != nil {
+		s.repairs.request(w.first)
 		return fmt.Errorf("%w: %w", err, why)
 	}
 	r.close()

@@ -14,7 +14,7 @@ func (r *recovery) planReindex() error {
 	if err := r.checkIndex(); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	r.store.options.Alarms.Clear(alarmIndexDamaged)
+	r.store.repairs.withdraw(func(f *findings) { clear(f.tiles) })
 	r.store.cache = tileCache{}
 	if r.view.first() > 0 {
 		if err := r.restartAtBase(); !errors.Is(err, ErrDamaged) {

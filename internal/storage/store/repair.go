@@ -12,14 +12,13 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"tally/internal/storage/disk"
 	"tally/verify"
 )
 
 const (
 	fetchTimeout  = 5 * time.Second
 	fetchAttempts = 3
-	// maxRequests bounds the tiles that wait for repair. The scrub finds any others.
-	maxRequests = 1024
 )
 
 // repairer finds damage in a store's files, and mends it in place. It writes only bytes that match the index's hashes
@@ -29,20 +28,16 @@ type repairer struct {
 	lacking  lacking
 	mending  singleflight.Group // by tile, so that its readers share one attempt
 	patching sync.Mutex
-	requests chan uint64 // tiles with a damaged entry
-	unmended atomic.Bool // a repair has failed, and some are still to be made
+	findings findings
 
 	repaired, scrubbed atomic.Uint64
 }
 
 func newRepairer(s *Store) *repairer {
-	return &repairer{store: s, requests: make(chan uint64, maxRequests), lacking: lacking{files: map[Position]uint64{}, found: make(chan struct{}, 1)}}
-}
-
-func (m *repairer) request(index uint64) {
-	select {
-	case m.requests <- index / tileWidth:
-	default:
+	return &repairer{
+		store:    s,
+		findings: findings{tiles: map[uint64]bool{}, found: make(chan struct{}, 1)},
+		lacking:  lacking{files: map[Position]uint64{}, found: make(chan struct{}, 1)},
 	}
 }
 
@@ -86,7 +81,6 @@ func (m *repairer) mendTile(v *view, level int, n uint64, c *child) (data []byte
 	if err != nil {
 		return nil, fmt.Errorf("the index of the entries from %d on, and what it can be rebuilt from, are %w: %w", n<<((level+1)*tileHeight), ErrDamaged, err)
 	}
-	s.options.Alarms.Clear(alarmIndexDamaged)
 	_ = m.patch(s.tiles, piece{c.bytes.at, data}) // The reader has its answer, and the scrub tries again.
 	return data, nil
 }
@@ -168,6 +162,7 @@ func (m *repairer) patch(in *stream, pieces ...piece) error {
 	}
 	m.patching.Lock()
 	defer m.patching.Unlock()
+	pieces = piecesFrom(in.progress().dropped, pieces)
 	for _, p := range pieces {
 		defer in.reachBack(p.at)
 		in.patchChunks(p.at, p.data)
@@ -178,7 +173,11 @@ func (m *repairer) patch(in *stream, pieces ...piece) error {
 			return err
 		}
 	}
-	if err := in.overwrite(pieces, clearUnreadable); err != nil {
+	err := in.overwrite(pieces)
+	if disk.IsUnreadable(err) {
+		err = in.keepBeside(pieces)
+	}
+	if err != nil {
 		return fmt.Errorf("writing a good copy back: %w", err)
 	}
 	m.repaired.Add(uint64(len(pieces)))
@@ -187,14 +186,15 @@ func (m *repairer) patch(in *stream, pieces ...piece) error {
 
 // mendEntries rewrites the damaged entries of tile n of level 0, from copies that have the same leaf hash.
 func (m *repairer) mendEntries(n uint64) error {
-	_, err, _ := m.mending.Do(strconv.FormatUint(n, 10), func() (any, error) { return nil, m.tryMending(n) })
+	_, err, _ := m.mending.Do(strconv.FormatUint(n, 10), func() (any, error) {
+		return current(m.store, func(v *view) (any, error) { return nil, m.tryMending(v, n) })
+	})
 	return err
 }
 
-func (m *repairer) tryMending(n uint64) error {
-	v := m.store.view.Load()
+func (m *repairer) tryMending(v *view, n uint64) error {
 	from, to := max(n*tileWidth, v.first()), min((n+1)*tileWidth, v.size)
-	err := m.store.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
+	return m.store.eachTile(v, from, to, func(t *tile, first uint64, slots []slot) (err error) {
 		for copies := m.copies(true); ; copies = copies[1:] {
 			damaged := m.damagedAmong(row{t, first, slots})
 			if len(damaged) == 0 {
@@ -205,12 +205,9 @@ func (m *repairer) tryMending(n uint64) error {
 			err = m.fetchInto(copies[0], t, damaged)
 		}
 	})
-	if err != nil {
-		m.request(from)
-	}
-	return err
 }
 
+// damagedAmong lists the entries of a row that the store should still hold, and cannot read.
 func (m *repairer) damagedAmong(w row) (damaged []uint64) {
 	r := m.store.log.reader()
 	defer r.close()
@@ -220,11 +217,12 @@ func (m *repairer) damagedAmong(w row) (damaged []uint64) {
 		}
 	}
 	for i := range w.slots {
-		if _, err := r.entries(make([]byte, w.slots[i].bytes.length), w.slice(i, i+1), byLeaf); errors.Is(err, ErrDamaged) {
+		if _, err := r.entries(make([]byte, w.slots[i].bytes.length), w.slice(i, i+1), byLeaf); err != nil {
 			damaged = append(damaged, w.first+uint64(i))
 		}
 	}
-	return damaged
+	first := m.store.First() // It moves before any file is deleted, so it is read last.
+	return slices.DeleteFunc(damaged, func(index uint64) bool { return index < first })
 }
 
 // fetchInto replaces the damaged entries of a tile, until a peer gives a useless answer.

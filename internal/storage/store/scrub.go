@@ -15,8 +15,6 @@ const (
 	retryDelay = time.Second
 )
 
-const alarmIndexDamaged = "index_damaged"
-
 // pass is one scrub of the entries that there were when it began.
 type pass struct {
 	next, end uint64
@@ -30,55 +28,57 @@ func (m *repairer) newPass() pass {
 	return pass{begin, v.size, begin}
 }
 
-// keepIntact repairs the damage that readers have met, and otherwise looks for more.
-func (m *repairer) keepIntact(p pass) {
-	timer := time.NewTimer(scrubDelay)
-	defer timer.Stop()
-	for resting := false; ; {
-		select {
-		case <-m.store.ctx.Done():
-			return
-		case n := <-m.requests:
-			if m.reportRepair(m.mendEntries(n)) != nil {
-				m.store.pause(retryDelay, nil)
-			}
-		case <-timer.C:
-			if resting {
-				p = m.newPass()
-			}
-			bytes := m.scrub(&p)
-			resting = bytes == 0
-			if resting {
-				timer.Reset(scrubRest)
-			} else {
-				timer.Reset(time.Duration(bytes) * time.Second / scrubRate)
-			}
+// keepMending tries each finding in turn, until none is left.
+func (m *repairer) keepMending() {
+	defer m.noteFindings()
+	for s := m.store; s.ctx.Err() == nil; {
+		m.noteFindings()
+		n, found := m.findings.next()
+		if !found {
+			s.pause(retryDelay, m.findings.found)
+		} else if m.reportRepair(m.lookAgain(n)) != nil {
+			s.pause(retryDelay, nil)
+		} else {
+			m.withdraw(func(f *findings) { delete(f.tiles, n) })
 		}
 	}
 }
 
-func (m *repairer) reportRepair(err error) error {
-	s := m.store
-	if err != nil && !errors.Is(err, ErrPruned) {
-		m.unmended.Store(true)
-		s.options.Alarms.Raise(alarmDamaged, "Part of the log is damaged, and is not served: "+err.Error(),
-			"Check the disk. The node repairs itself once a peer that holds these entries can be reached.")
-	} else if len(m.requests) == 0 && s.Whole() {
-		m.unmended.Store(false)
-		s.options.Alarms.Clear(alarmDamaged)
+// lookAgain reads tile n of level 0 and its entries, and mends them.
+func (m *repairer) lookAgain(n uint64) error {
+	_, err := current(m.store, func(v *view) (t *tile, err error) {
+		if n >= v.indexed/tileWidth && n < v.size/tileWidth {
+			t, err = m.scrubTiles(v, n)
+		}
+		return t, m.reportIndex(n*tileWidth, m.store.overtaken(v, err))
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	m.withdraw(func(f *findings) { f.tiles[n] = false })
+	return m.mendEntries(n)
 }
 
-// Sound reports that the log is Whole, and has no damage that the node has failed to mend. Only then does it count as a copy of the log.
-func (s *Store) Sound() bool { return s.Whole() && !s.repairs.unmended.Load() }
-
-func (m *repairer) reportIndex(err error) error {
-	if errors.Is(err, ErrDamaged) {
-		m.store.options.Alarms.Raise(alarmIndexDamaged, err.Error(), "If this lasts while peers can be reached, stop the node, delete the folder "+
-			"index in its data folder, and start it. It rebuilds the index, and copies what it lacks from its peers.")
+// keepScrubbing looks for damage that no reader has met. It rests only while the findings list all that is known.
+func (m *repairer) keepScrubbing(p pass) {
+	unlisted := m.findings.countUnlisted()
+	for rest := scrubDelay; m.store.pause(rest, nil); {
+		if bytes := m.scrub(&p); bytes > 0 {
+			rest = time.Duration(bytes) * time.Second / scrubRate
+			continue
+		}
+		m.withdraw(func(f *findings) {
+			if f.unlisted == unlisted {
+				f.unlisted = 0
+			}
+		})
+		for ended := time.Now(); time.Since(ended) < scrubRest && m.findings.countUnlisted() == 0; {
+			if !m.store.pause(scrubDelay, nil) {
+				return
+			}
+		}
+		p, unlisted, rest = m.newPass(), m.findings.countUnlisted(), retryDelay
 	}
-	return err
 }
 
 // scrub checks the next tile of a pass with its entries. It returns how many bytes it read, which is none at the end.
@@ -95,7 +95,7 @@ func (m *repairer) scrub(p *pass) (bytes int) {
 	p.next = min((index/tileWidth+1)*tileWidth, p.end, v.size)
 	t, err := m.scrubTiles(v, index/tileWidth)
 	if err != nil {
-		if errors.Is(m.reportIndex(s.overtaken(v, err)), ErrDamaged) {
+		if !errors.Is(m.reportIndex(index, s.overtaken(v, err)), errOvertaken) {
 			m.request(index)
 		}
 		return tileWidth << 10
@@ -104,11 +104,12 @@ func (m *repairer) scrub(p *pass) (bytes int) {
 	for i := range slots {
 		bytes += int(slots[i].bytes.length)
 	}
+	// The cache may hide damage, and old entries should not crowd it.
+	s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
+	defer s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
 	if len(m.damagedAmong(row{t, index, slots})) > 0 {
 		m.request(index)
 	}
-	// Old entries should not crowd the cache, and the next pass should read the disk itself.
-	s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
 	m.scrubbed.Add(uint64(len(slots)))
 	return bytes
 }

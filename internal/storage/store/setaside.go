@@ -16,24 +16,35 @@ import (
 // What follows damage may be the last copy of saved entries, so only the operator deletes it.
 const SetAsideDir = "set-aside"
 
-// setAside keeps all that settle is about to cut off, and returns the folder, or "" if nothing is to go.
+// setAside keeps all that settle is about to cut off or give up, and returns the folder, or "" if nothing is to go.
 // A crash part of the way leaves the loss for the next Open to find, which sets the rest aside.
 func (r *recovery) setAside() (dir string, err error) {
 	s := r.store
-	if _, end := bounds(r.log); end <= r.end {
+	from := r.givenUpFrom()
+	if _, end := bounds(r.log); end <= from {
 		return "", nil
 	}
 	if dir, err = s.newSetAside(); err != nil {
 		return "", err
 	}
 	files := filepath.Join(dir, logDir)
-	if err = s.log.copyCut(r.log, r.end, files); err == nil {
+	if err = s.log.copyBetween(r.log, from, r.end, files); err == nil {
 		err = s.keepLabels(dir)
 	}
 	if err != nil && (r.loss != nil || !disk.IsFull(err)) { // The start fails, and the next sets all aside in one folder. This one has only copies.
 		return "", errors.Join(err, disk.RemoveAll(s.options.FS, dir))
 	}
 	return dir, cmp.Or(err, s.log.moveFrom(r.log, r.end, files))
+}
+
+// givenUpFrom is where the log is cut, or after a loss where the journal starts. Its sound records may hold the last copy of what a voter signed.
+func (r *recovery) givenUpFrom() Position {
+	if r.journalDamaged {
+		return r.journal
+	} else if records := r.store.journal.records; r.loss != nil && len(records) > 0 {
+		return records[0].at - headerSize
+	}
+	return r.end
 }
 
 // OpenSetAside opens one of those folders for reading.
@@ -64,24 +75,22 @@ func (s *Store) newSetAside() (string, error) {
 	}
 }
 
-// copyCut makes dir, and copies into it the file that end lies in.
-func (s *segments) copyCut(existing []extent, end Position, dir string) error {
-	if err := s.fs.MkdirAll(dir); err != nil {
-		return err
-	}
+// copyBetween makes dir, and copies into it the files that reach past one position and start before another.
+func (s *segments) copyBetween(existing []extent, from, end Position, dir string) error {
+	err := s.fs.MkdirAll(dir)
 	for _, e := range existing {
-		if from := s.name(e.at); e.at < end && e.end() > end {
-			return copyFile(s.fs, from, filepath.Join(dir, filepath.Base(from)))
+		if err == nil && e.at < end && e.end() > from {
+			err = s.transfer(e.at, dir, copyFile)
 		}
 	}
-	return nil
+	return err
 }
 
 // moveFrom moves the files from end on into dir.
 func (s *segments) moveFrom(existing []extent, end Position, dir string) error {
 	for _, e := range existing {
-		if from := s.name(e.at); e.at >= end {
-			if err := s.fs.Rename(from, filepath.Join(dir, filepath.Base(from))); err != nil {
+		if e.at >= end {
+			if err := s.transfer(e.at, dir, disk.FS.Rename); err != nil {
 				return err
 			}
 		}

@@ -148,8 +148,8 @@ func (s *segments) copyFrom(at Position, dir string) error {
 	files, err := listSegments(s.fs, s.dir)
 	err = errors.Join(err, s.fs.MkdirAll(dir))
 	for _, f := range files {
-		if name := s.name(f.at); err == nil && f.at+s.length > at && f.length > 0 {
-			err = copyFile(s.fs, name, filepath.Join(dir, filepath.Base(name)))
+		if err == nil && f.at+s.length > at && f.length > 0 {
+			err = s.transfer(f.at, dir, copyFile)
 		}
 	}
 	return err
@@ -182,8 +182,8 @@ func (s *segments) moveBefore(at Position, dir string) error {
 	files, err := listSegments(s.fs, s.dir)
 	err = errors.Join(err, s.fs.MkdirAll(dir))
 	for _, f := range files {
-		if name := s.name(f.at); err == nil && f.at+s.length <= at {
-			err = s.fs.Rename(name, filepath.Join(dir, filepath.Base(name)))
+		if err == nil && f.at+s.length <= at {
+			err = s.transfer(f.at, dir, disk.FS.Rename)
 		}
 	}
 	return errors.Join(err, s.fs.SyncDir(dir), s.fs.SyncDir(s.dir))

@@ -41,6 +41,7 @@ type streamProgress struct {
 	start, synced, written, end Position
 	opened                      Position // end, when appending began
 	oldest                      Position // no segment lies before this; only spared ones lie between it and start
+	dropped                     Position // all before this is deleted on purpose in this run
 	claimed                     Position // all before this has been, or is being, written out
 	syncs                       uint64
 	full                        bool // the last flush found no room
@@ -209,6 +210,13 @@ func (s *stream) reachBack(at Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.oldest = min(s.oldest, at-at%s.length)
+}
+
+// giveUpBefore keeps repairs out of the segments that end at or before at.
+func (s *stream) giveUpBefore(at Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dropped = max(s.dropped, at-at%s.length)
 }
 
 // dropBefore deletes the segments that end at or before at, but for those that hold part of a spared extent.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/base/alarm"
+	"tally/internal/storage/disk"
 )
 
 // AlarmStuck is raised once a sync has been under way for StuckAfter, though those of other files may return.
@@ -35,6 +36,31 @@ func (w *syncWatch) time(work func() error) error {
 	}()
 	return work()
 }
+
+// timedFS times each sync of a file by itself, for work that is long though no sync is.
+type timedFS struct {
+	disk.FS
+	watch *syncWatch
+}
+
+func (t timedFS) OpenFile(name string, flag int) (disk.File, error) {
+	f, err := t.FS.OpenFile(name, flag)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, t.watch}, nil
+}
+
+func (t timedFS) SyncDir(dir string) error {
+	return t.watch.time(func() error { return t.FS.SyncDir(dir) })
+}
+
+type timedFile struct {
+	disk.File
+	watch *syncWatch
+}
+
+func (f timedFile) Sync() error { return f.watch.time(f.File.Sync) }
 
 // keepTimingSyncs also runs while the store is being opened.
 func (s *Store) keepTimingSyncs() {
