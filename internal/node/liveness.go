@@ -69,20 +69,24 @@ var stuckAlarms = map[string]time.Duration{replica.AlarmStuck: stuckAfter, store
 var ErrStuck = errors.New("the node cannot stop cleanly, since a call into its state machine does not return")
 
 // awaitEnd gives up on a node that should have ended, once it is clear that it waits for its state machine.
+// One that has failed gets stuckAfter: its port is closed, so only its exit tells a supervisor.
 func (n *node) awaitEnd(ctx context.Context, ended <-chan error) error {
-	select {
-	case err := <-ended:
-		return err
-	case <-ctx.Done():
-	}
-	for {
+	var look, deadline <-chan time.Time
+	var failure error
+	for asked := ctx.Done(); ; {
 		select {
 		case err := <-ended:
 			return err
-		case <-time.After(2 * leaveTime):
-		}
-		if slices.ContainsFunc(n.alarms.List(), func(a alarm.Alarm) bool { return a.Code == replica.AlarmStuck }) {
-			return ErrStuck
+		case <-asked:
+			asked, look = nil, time.Tick(2*leaveTime)
+		case failure = <-n.failed:
+			deadline = time.After(stuckAfter)
+		case <-deadline:
+			return fmt.Errorf("%w; the node has not stopped cleanly within %v, and recovers at its next start", failure, stuckAfter)
+		case <-look:
+			if slices.ContainsFunc(n.alarms.List(), func(a alarm.Alarm) bool { return a.Code == replica.AlarmStuck }) {
+				return ErrStuck
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -39,5 +40,15 @@ func TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill(t *testing.T) {
 		expect("")
 		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, NotReady: "no quorum", Alarms: []*tallyv1.Alarm{{Code: "no_quorum"}}}
 		expect("")
+	})
+}
+
+func TestANodeThatHasFailedEndsThoughAPartHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, failure := &node{failed: make(chan error, 1)}, errors.New("the disk failed")
+		n.failed <- failure
+		if err := n.awaitEnd(t.Context(), nil); !errors.Is(err, failure) {
+			t.Error(err)
+		}
 	})
 }

@@ -39,7 +39,7 @@ func (r *Replica) tryAccept(b verify.Block, at []store.Position) (verify.Verifie
 	switch {
 	case r.haltError() != nil:
 		return verify.Verified{}, r.haltError()
-	case s == nil || errors.Is(room, store.ErrFull):
+	case s == nil || errors.Is(room, store.ErrFull) || errors.Is(room, store.ErrStopping):
 		return verify.Verified{}, errWait
 	case room != nil:
 		return verify.Verified{}, r.haltOn(room)
@@ -124,5 +124,10 @@ func (r *Replica) haltOn(err error) error {
 		r.cfg.Logger.Error("the state machine failed", "index", failure.Index, "cause", failure.Cause, "stack", string(failure.Stack))
 		return r.halt("machine_failed", err, "Every node stops at this entry. Mend the state machine so that it handles the entry, and restart with that build. The node's log has the stack.")
 	}
-	return r.halt("replica_stopped", err, "Free space on the data disk or repair it, then restart the node.")
+	return r.halt("replica_stopped", restartError{err}, "The node exits, and recovers at its next start. If this repeats, check the data disk.")
 }
+
+// restartError is a cause of a halt that a new start may well not meet, so Run ends with it.
+type restartError struct{ error }
+
+func (e restartError) Unwrap() error { return e.error }

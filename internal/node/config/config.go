@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -70,6 +71,13 @@ type Node struct {
 	Memory  Size     `json:"memory,omitzero"`    // what the process may use; zero asks its cgroup or host
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
 	Notary  string   `json:"notary,omitempty"`   // host:port of a voter's notary, until an operator appoints another
+
+	file string // that these were read from, if any
+}
+
+// Paths lists the files and the folder that a node starts from. It is no method, since those of Node are public.
+func Paths(n Node) []string {
+	return slices.DeleteFunc([]string{n.file, n.Genesis, n.Credential, n.CA, n.Data}, func(path string) bool { return path == "" })
 }
 
 // Local is the address at which the node is reached from its own host.
@@ -100,8 +108,8 @@ type Connection struct {
 
 // ReadNode reads a node's settings from a file, or from node.json in a folder.
 func ReadNode(path string) (Node, error) {
-	var n Node
-	dir, err := read(path, NodeFile, &n, &n.Access)
+	n := Node{file: fileAt(path, NodeFile)}
+	dir, err := read(n.file, &n, &n.Access)
 	resolve(dir, &n.Data, &n.MarkDir)
 	if !isURL(n.Archive) {
 		resolve(dir, &n.Archive)
@@ -112,7 +120,7 @@ func ReadNode(path string) (Node, error) {
 // ReadConnection reads connection settings from a file, or from connection.json in a folder.
 func ReadConnection(path string) (Connection, error) {
 	var c Connection
-	if _, err := read(path, ConnectionFile, &c, &c.Access); err != nil {
+	if _, err := read(fileAt(path, ConnectionFile), &c, &c.Access); err != nil {
 		return c, err
 	}
 	if err := errors.Join(checkAddresses("voters", c.Voters...), checkAddresses("learners", c.Learners...)); err != nil {
@@ -121,10 +129,15 @@ func ReadConnection(path string) (Connection, error) {
 	return c, nil
 }
 
-func read(path, usualName string, v any, access *Access) (dir string, err error) {
+// fileAt is path, or the usual file in it if it is a folder.
+func fileAt(path, usualName string) string {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
-		path = filepath.Join(path, usualName)
+		return filepath.Join(path, usualName)
 	}
+	return path
+}
+
+func read(path string, v any, access *Access) (dir string, err error) {
 	if err := jsonfile.Read(path, v); err != nil {
 		return "", err
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -74,6 +75,9 @@ func Memory() uint64 {
 	}
 	return uint64(info.Totalram) * uint64(info.Unit) //nolint:unconvert // The field is narrower on 32-bit machines.
 }
+
+// blockSize is the unit of the counts. Bsize is only the size of a good transfer.
+func blockSize(stat *unix.Statfs_t) uint64 { return uint64(cmp.Or(stat.Frsize, stat.Bsize)) }
 
 func holesIn(info fs.FileInfo) int64 {
 	const blockSize = 512

@@ -44,7 +44,7 @@ func (OS) Space(dir string) (Space, error) {
 		return Space{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
 	return Space{
-		Free: stat.Bavail * uint64(stat.Bsize), Total: stat.Blocks * uint64(stat.Bsize),
+		Free: stat.Bavail * blockSize(&stat), Total: stat.Blocks * blockSize(&stat),
 		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)),
 	}, nil
 }

@@ -68,7 +68,12 @@ func CheckVolume(settings, data, sign string) error {
 		return err
 	}
 	var noted volume
-	if jsonfile.Read(path, &noted) != nil || resolved(noted.Data) != resolved(data) || noted.Folder != "" && noted.Folder == folderAt(data) {
+	if err := jsonfile.Read(path, &noted); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("the note of this voter's volume cannot be read: %w; if this lasts, check that %s is the voter's true data folder, and delete %s", err, data, path)
+	}
+	if resolved(noted.Data) != resolved(data) || noted.Folder != "" && noted.Folder == folderAt(data) {
 		return nil
 	}
 	if found, err := filepath.EvalSymlinks(filepath.Join(data, sign)); err == nil && !strings.HasPrefix(found, noted.Mounted+string(filepath.Separator)) {

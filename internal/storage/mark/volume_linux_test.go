@@ -85,3 +85,12 @@ func TestABareMountPointIsRefusedThoughTheNotedLinkDangles(t *testing.T) {
 		t.Error("it passes")
 	}
 }
+
+func TestANoteThatCannotBeReadVouchesForNoFolder(t *testing.T) {
+	settings := t.TempDir()
+	testkit.Must(t, CheckVolume(settings, t.TempDir(), "keys"))
+	testkit.Must(t, os.Mkdir(filepath.Join(settings, VolumeFile), 0o700))
+	if CheckVolume(settings, t.TempDir(), "keys") == nil {
+		t.Error("it passes")
+	}
+}

@@ -170,7 +170,12 @@ func (r *reader) extent(e extent) ([]byte, error) {
 
 // Ready returns nil once Append would not wait. Call it before work that cannot be undone,
 // to get ErrFull in place of waiting for somebody to free space.
-func (s *Store) Ready() error { return s.log.awaitRoom(maxUnwritten, true) }
+func (s *Store) Ready() error {
+	if err := s.log.awaitRoom(maxUnwritten, true); err != nil {
+		return err
+	}
+	return s.checkReserve()
+}
 
 // Append adds the next block, with one result for each entry (nil for all empty).
 // If at is not nil, at[i] is where a journal record already holds the bytes of the

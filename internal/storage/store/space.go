@@ -29,7 +29,7 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 	alarms, dir := s.options.Alarms, s.options.Dir
 	space, err := s.options.FS.Space(dir)
 	switch {
-	case !errors.Is(upkeepErr, ErrFull) && !s.log.progress().full:
+	case !errors.Is(upkeepErr, ErrFull) && !s.log.progress().full && !s.reserve.holding.Load():
 		alarms.Clear("disk_full")
 	case space.TotalInodes > 0 && space.FreeInodes == 0:
 		alarms.Raise("disk_full", "The disk of "+dir+" has run out of inodes, so this node can make no new file.", freeInodes+resumes)
@@ -57,8 +57,8 @@ func (w *spaceWatch) check(s *Store, upkeepErr error, now time.Time) {
 	}
 }
 
-// Full reports that the last write or upkeep found no room.
+// Full reports that the last write or upkeep found no room, or that the log waits for some.
 func (s *Store) Full() bool {
 	upkept := s.upkept.Load()
-	return s.log.progress().full || upkept != nil && errors.Is(*upkept, ErrFull)
+	return s.log.progress().full || s.reserve.holding.Load() || upkept != nil && errors.Is(*upkept, ErrFull)
 }

@@ -49,6 +49,8 @@ var (
 	ErrAhead = errors.New("past the end of this node's log")
 	// ErrClosed: the store has been closed.
 	ErrClosed = errors.New("the store is closed")
+	// ErrStopping: the call would have waited for the disk, after StopFetching.
+	ErrStopping = fmt.Errorf("the node is stopping: %w", context.Canceled)
 
 	errReadOnly = errors.New("the store is open for reading only")
 )
@@ -124,7 +126,8 @@ type Store struct {
 	upkept  atomic.Pointer[error] // how upkeep last ended
 	repairs *repairer
 
-	syncs syncWatch
+	syncs   syncWatch
+	reserve reserve
 
 	archive        atomic.Pointer[oldEntries]
 	voters         atomic.Pointer[func() []roots.Source]
@@ -196,8 +199,12 @@ func segmentSizeFor(retain uint64) uint64 {
 // Options are those that the store was opened with, with their defaults filled in.
 func (s *Store) Options() Options { return s.options }
 
-// StopFetching ends every read's wait for a peer or the archive, now and from now on. It is for a node that has begun to stop.
-func (s *Store) StopFetching() { s.stopFetching() }
+// StopFetching ends every read's wait for a peer or the archive, and every append's for room, now and from now on.
+// It is for a node that has begun to stop.
+func (s *Store) StopFetching() {
+	s.stopFetching()
+	s.log.hurryWaiters()
+}
 
 // Close syncs, writes a checkpoint so that the next Open has nothing to replay, and unlocks the folder.
 func (s *Store) Close() error { return s.closed() }

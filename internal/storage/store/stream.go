@@ -34,6 +34,7 @@ type stream struct {
 	chunks  []*[]byte // the last one holds end
 	chunked Position  // where chunks[0] starts
 	closing bool
+	hurried bool // the node is stopping, so nobody waits for room
 }
 
 // streamProgress has start <= synced <= written <= end.
@@ -50,6 +51,7 @@ type streamProgress struct {
 func newStream(files *segments, f *failure) *stream {
 	s := &stream{segments: files, failure: f, unit: min(files.length, maxChunk)}
 	s.drained = sync.NewCond(&s.mu)
+	f.streams = append(f.streams, s)
 	s.pool.New = func() any {
 		chunk := make([]byte, s.unit)
 		return &chunk
@@ -157,9 +159,7 @@ func (s *stream) sync(goal Position) (Position, error) {
 	s.hurry(s.segmentEnd(goal))
 	// A failed sync may have dropped pages that a second one would not write, so it is never retried.
 	if err := s.syncRange(s.progress().synced, goal); err != nil {
-		err = s.failure.set(err)
-		s.refuseWaiters()
-		return 0, err
+		return 0, s.failure.set(err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -182,6 +182,8 @@ func (s *stream) awaitRoom(limit Position, impatient bool) error {
 			return ErrFull
 		case s.end-s.written <= limit:
 			return nil
+		case s.hurried:
+			return ErrStopping
 		}
 		s.drained.Wait()
 	}
@@ -191,6 +193,13 @@ func (s *stream) refuseWaiters() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.closing = true
+	s.drained.Broadcast()
+}
+
+func (s *stream) hurryWaiters() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hurried = true
 	s.drained.Broadcast()
 }
 
@@ -275,6 +284,7 @@ type failure struct {
 	err      error
 	happened chan struct{}
 	stopped  chan struct{} // closed by Close too
+	streams  []*stream     // that share it
 }
 
 func newFailure() *failure {
@@ -283,7 +293,12 @@ func newFailure() *failure {
 
 func (f *failure) set(err error) error {
 	f.once.Do(func() {
-		defer close(f.stopped)
+		defer func() {
+			close(f.stopped)
+			for _, s := range f.streams {
+				go s.refuseWaiters() // The caller may hold the lock of one.
+			}
+		}()
 		f.err = err
 		if !errors.Is(err, ErrClosed) && !errors.Is(err, errReadOnly) {
 			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)

@@ -1,6 +1,7 @@
 package alarms_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -66,6 +67,24 @@ func TestASnapshotThatCannotBeInstalled(t *testing.T) {
 	learner.start()
 	learner.awaitReady()
 	learner.AwaitCleared("replica_stopped")
+}
+
+func TestANodeWhoseInstallationFailsHalfwayEnds(t *testing.T) {
+	c, _ := startRetaining(t)
+	c.Prune(1, c.Voters...)
+	learner := newHost(t, c, c.AddNode("branch", pki.Learner))
+	learner.fail("list", "set-aside", syscall.EIO)
+	learner.start()
+	learner.AwaitLoggedAlarm("replica_stopped")
+	c.Await(func() error {
+		if !strings.Contains(learner.Log(), "msg=ended") {
+			return errors.New("it follows the log no more, and still runs")
+		}
+		return nil
+	})
+	learner.disk.Set(nil)
+	learner.start()
+	learner.awaitReady()
 }
 
 func TestALearnerThatRetentionOutruns(t *testing.T) {

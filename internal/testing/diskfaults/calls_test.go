@@ -140,7 +140,7 @@ func (d *drill) checkReady(v *voter) error {
 	return d.Operator.Probe(ctx, v.Address, operator.Ready)
 }
 
-// recover takes the documented steps: it starts a voter that has stopped, restarts one whose alarm says so, and resumes if asked to.
+// recover takes the documented steps: it starts a voter that has stopped, and resumes if asked to.
 func (d *drill) recover() {
 	d.t.Helper()
 	d.Await(func() (notReady error) {
@@ -155,11 +155,9 @@ func (d *drill) recover() {
 		}
 		survey, _ := d.Operator.Survey(d.t.Context())
 		for _, a := range survey.Alarms {
-			switch i := slices.IndexFunc(d.voters, func(v *voter) bool { return v.Name == a.Node }); a.Code {
+			switch a.Code {
 			case "disk_lost_data", "two_voters_lost":
 				d.t.Fatalf("after %s failed: %v", d.victims[0].failedCall(), a)
-			case "replica_stopped":
-				d.voters[i].stop()
 			case "resume_needed":
 				d.Run("resume", "--never-restored", "--old-host-off", "--no-witnesses", "--timeout", "5s")
 			}

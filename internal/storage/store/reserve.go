@@ -1,0 +1,59 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+)
+
+// Retention stops at the newest snapshot. If the log took all the room that pruning frees, the next snapshot would need
+// room, and room would need a snapshot. So the log waits for retention before it takes a snapshot's room. It does not wait
+// once retention has freed all that it can, since only more log can bring the next snapshot.
+const (
+	// reserveSlack is for what is appended between two looks at the disk, and for the index and the checkpoints.
+	reserveSlack = 8 << 20
+	// reserveStep is the most log between two looks.
+	reserveStep = 1 << 20
+)
+
+var errReserved = fmt.Errorf("%w, but for the room of the next snapshot", ErrFull)
+
+type reserve struct {
+	holding atomic.Bool // the log is waiting
+
+	mu       sync.Mutex
+	snapshot uint64        // bytes
+	newest   func() uint64 // the index of the last one
+	lookAt   Position
+}
+
+// KeepRoomFor has Ready keep room for a snapshot of so many bytes. newest gives the index of the last one.
+func (s *Store) KeepRoomFor(snapshot int64, newest func() uint64) {
+	r := &s.reserve
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.snapshot, r.newest, r.lookAt = uint64(snapshot), newest, 0
+}
+
+func (s *Store) checkReserve() error {
+	if s.options.Retain == 0 {
+		return nil
+	}
+	r, p := &s.reserve, s.log.progress()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.newest == nil || p.end < r.lookAt {
+		return nil
+	}
+	space, err := s.options.FS.Space(s.options.Dir)
+	// One snapshot may lie half written while the next is due. On a tiny disk the slack would be most of it.
+	if need := 2*r.snapshot + min(reserveSlack, space.Total/16); err == nil && space.Free < need+uint64(p.end-p.written) {
+		if to, err := s.Surplus(r.newest()); err == nil && to > s.First() {
+			r.holding.Store(true)
+			return errReserved
+		}
+	}
+	r.holding.Store(false)
+	r.lookAt = p.end + reserveStep
+	return nil
+}
