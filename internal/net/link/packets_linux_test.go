@@ -46,8 +46,12 @@ func TestRealPacketsAreMendedAndAnOutageIsTold(t *testing.T) {
 	a, b := n.link(Options{Parity: true, Patience: patience})
 	await(t, "it finds the path's packet size", func() bool { return a.Status().PacketSize == 1472 })
 	set(packet.Link{Loss: 0.1, Burst: 4, Jitter: time.Millisecond})
+	bursts := 0
 	await(t, "parity has mended losses", func() bool {
-		logtest.Must(0, carry(a, b, 200<<10))
+		if err := carry(a, b, 200<<10); err != nil {
+			t.Fatalf("after %d bursts: %v\nthe sender: %+v\nthe receiver: %+v", bursts, err, a.Status(), b.Status())
+		}
+		bursts++
 		return b.Status().Mended > 50 && a.Status().Resent > 0
 	})
 

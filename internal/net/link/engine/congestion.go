@@ -168,6 +168,7 @@ func (c *control) endRound(now time.Duration, t *trips) {
 	wary := now-c.slowedAt < waryFor && c.window > 0.93*c.limit
 	switch {
 	case c.calm:
+		t.jitter.presume(t)
 	case r.full && c.cut.blind && now-c.slowedAt < blindFor:
 		c.window += max((0.95*c.limit-c.window)*min((now-r.start).Seconds(), 1), ethernetPacket/2)
 	case r.full && r.peak < queued/2 && !wary:

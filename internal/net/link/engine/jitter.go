@@ -2,7 +2,7 @@ package engine
 
 import "time"
 
-// A wait is taken for jitter only after a trial within all these bounds. journal/bugs/herds-6.md says what each is for.
+// A longer wait than [jitter.presume] allows is taken for jitter only after a trial within all these bounds. journal/bugs/herds-6.md says what each is for.
 const (
 	trialRounds = 5 // with losses
 	trialTime   = time.Second
@@ -37,6 +37,10 @@ func (j *jitter) sample(now, wait, trip time.Duration) {
 		j.allowed, j.trial = 0, trial{} // it was a queue
 	}
 }
+
+// presume gives a path with no known limit the benefit of the doubt, for a wait that is short beside its round trip.
+// There a needless slowdown takes minutes to undo, and rare losses never complete a trial. The first sign of a queue ends this.
+func (j *jitter) presume(t *trips) { j.allowed = max(j.allowed, t.least.value()/8-queued) }
 
 // cut comes before a slowdown. A window that has regrown to its last limit, and is in use, may have met that limit again.
 func (j *jitter) cut(now time.Duration, c *control, regrown bool) {

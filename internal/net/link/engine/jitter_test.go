@@ -23,9 +23,10 @@ func TestLossWithJitterIsNotTakenForCongestion(t *testing.T) {
 		path path
 		rate int
 	}{
-		"1% over 200 ms":   {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.01}, 1500e3},
-		"0.1% over 200 ms": {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.001}, 2000e3},
-		"1% over 500 ms":   {path{trip: 500 * ms, jitter: 30 * ms, loss: 0.01}, 300e3},
+		"1% over 200 ms":    {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.01}, 1500e3},
+		"0.1% over 200 ms":  {path{trip: 200 * ms, jitter: 20 * ms, loss: 0.001}, 2000e3},
+		"1% over 500 ms":    {path{trip: 500 * ms, jitter: 30 * ms, loss: 0.01}, 300e3},
+		"0.02% over 300 ms": {path{trip: 300 * ms, jitter: 20 * ms, loss: 0.0002}, 6500e3},
 	} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprint(name, ", seed ", seed), func(t *testing.T) {

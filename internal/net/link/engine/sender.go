@@ -104,6 +104,7 @@ func (s *sender) sendTurns(now time.Duration, out *batch) (due time.Duration) {
 		s.control.pressedAt = now
 		if !s.control.calm {
 			s.cover.withhold(now)
+			s.control.round.full = true // The pace follows the window, so that is what holds the data back.
 		}
 	}
 	var p plan

@@ -227,3 +227,22 @@ func TestAFullLinkIsSharedWithTCP(t *testing.T) {
 		})
 	}
 }
+
+// Bursts that fit in the window never fill it, though they wait for its pace and go without parity.
+func TestBurstsOutgrowALimitThatHasGone(t *testing.T) {
+	w, a := ready(t, wide(path{rate: 4e6, queue: 20 * ms, loss: 0.01}))
+	a.flood(1<<20, time.Second)
+	w.run(1500 * ms)
+	a.out.rate = 400e6
+	var before Counts
+	for i := range 200 {
+		if i == 150 {
+			before = a.counts
+		}
+		a.write(200 << 10)
+		w.run(40 * ms)
+	}
+	if repairs, sent := a.counts.Repairs-before.Repairs, a.counts.Sent-before.Sent; repairs < sent/10 {
+		t.Errorf("%d of the last %d packets were parity", repairs, sent)
+	}
+}
