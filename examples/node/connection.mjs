@@ -8,6 +8,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { Trust, base64 } from './tally.mjs';
 
 export class Connection {
+  /** @type {import('node:tls').SecureContextOptions} */
   #tls;
   #nodes;
 
@@ -25,6 +26,7 @@ export class Connection {
     const options = { ...this.#tls, method: 'POST', headers: { 'Content-Type': 'application/json' }, signal: AbortSignal.timeout(10_000) };
     const response = await new Promise((answered, failed) =>
       request(`https://${this.#nodes[0]}/tally.v1.${method}`, options, answered).on('error', failed).end(JSON.stringify(message)));
+    /** @type {Record<string, any>} */
     const answer = await json(response);
     if (response.statusCode === 200) return answer;
     throw Object.assign(new Error(answer.message), { final: !['unavailable', 'resource_exhausted'].includes(answer.code) });

@@ -36,7 +36,7 @@ export function reader(buffer) {
 }
 
 // An entry whose attachment is left out has its size and hash as withheld.
-export function leafHash({ id, kind, submitter, command, attachment, withheld }) {
+export function leafHash({ id, kind, submitter, command, attachment, withheld = undefined }) {
   const { size, hash } = withheld ?? { size: attachment.length, hash: sha256(attachment) };
   const name = Buffer.from(submitter);
   const digits = id.replaceAll('-', '');

@@ -55,9 +55,9 @@ export function drawGraph(element, voters, learners, chosen) {
     members.forEach((node, i) => {
       const [cx, cy] = [labelWidth + (i % across) * step + 6, y + (Math.floor(i / across) + 1) * line - 8];
       const r = node.seat ? 8 : Math.min(7, step / 2 - 1.5);
-      const shape = node.seat ? ['rect', { x: cx - r, y: cy - r, width: 2 * r, height: 2 * r, rx: 3 }] : ['circle', { cx, cy, r }];
+      const [tag, shape] = node.seat ? ['rect', { x: cx - r, y: cy - r, width: 2 * r, height: 2 * r, rx: 3 }] : ['circle', { cx, cy, r }];
       places.set(node, [cx, cy]);
-      dots.push(svg(shape[0], { ...shape[1], class: `node ${lagOf(node)}${way.includes(node) ? ' chosen' : ''}`, 'data-name': node.name }));
+      dots.push(svg(tag, { ...shape, class: `node ${lagOf(node)}${way.includes(node) ? ' chosen' : ''}`, 'data-name': node.name }));
       if (named) labels.push(svg('text', { x: cx + 13, y: cy + 4 }, short(node.name) + (node.sealing ? ' seals' : '')));
     });
     y += Math.ceil(members.length / across) * line;

@@ -79,7 +79,7 @@ function showRelays({ cluster }) {
   byId('legend').replaceChildren(
     ...lags.map((lag) => html('li', { class: `key ${lag.name}` }, `${lag.label}: ${count(byLag.get(lag.name)?.length ?? 0)}`)),
   );
-  const wanted = byId('search').value.trim().toLowerCase();
+  const wanted = /** @type {HTMLInputElement} */ (byId('search')).value.trim().toLowerCase();
   const rank = (node) => lags.findIndex((lag) => lag.name === lagOf(node));
   // Current learners keep their order by name, so that the list holds still.
   const matching = cluster.learners
@@ -155,7 +155,7 @@ byId('search').addEventListener('input', () => showRelays(view));
 for (const type of ['pointermove', 'pointerleave']) {
   byId('graph').addEventListener(type, (event) => {
     // A dot is small, so the choice stays until the pointer meets another or leaves the graph.
-    const name = type === 'pointerleave' ? undefined : (event.target.dataset.name ?? chosen);
+    const name = type === 'pointerleave' ? undefined : (/** @type {SVGElement} */ (event.target).dataset.name ?? chosen);
     if (name === chosen) return;
     chosen = name;
     showRelays(view);

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A first successor carries a lone voter's votes, seals them, and is lost. The second successor drops the first one's era, which certified the archive's seal. So `resume` calls that intact seal damaged, and refuses.
 CONTROL=1 lets the first successor seal a pack past its inheritance."""
+import threading
+import uuid
 from shelveslib import *
 import re
 T = lambda: os.environ["TALLY"]
@@ -33,7 +35,7 @@ def attempt():
     must(c.resume("--no-witnesses", "--timeout", "20s")); must(c.load(4200 if CONTROL else 1)); time.sleep(3); c.stop(lead, "x", "y", how=9); fence("l1")
     again = ["l1.json", *NEW, "--voter", "f=127.0.6.23:7400"]; offer = re.search(r"--give-up ((\d+)-\d+)", found(*again, "--dry-run").text)
     if not CONTROL and (not offer or int(offer[2]) < PACK): return None
-    r = must(found(*again, *(["--give-up", offer[1]] if offer else []))); certified = min(map(int, re.findall(r"(?:inherits|the count is) (\d+)", r.out)))
+    r = must(found(*again, *(["--give-up", offer[1]] if offer else [])))
     join("l1"); adopt(c, "d", "e", "f"); [c.start(n) for n in ("l1", "d", "e", "f")]; r = c.resume("--timeout", "15s"); say(r)
     if expect("tampered with" not in r.text, r): must(r)
     return "the successor starts"

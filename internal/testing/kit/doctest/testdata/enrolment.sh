@@ -1,4 +1,5 @@
 # The load and the checks around the commands of docs/enrolment.md.
+# shellcheck disable=SC2154 # The test sets $branches and $host.
 
 export GOMAXPROCS=1 # or hundreds of learners on one machine would spend it on idle threads
 

@@ -1,5 +1,6 @@
 # Stand-ins for ssh, scp and systemd. A host is a folder under $HOSTS, and a loopback address.
 # A unit is started from the ExecStart line of the file that the runbook installed.
+# shellcheck disable=SC2029,SC2030,SC2031,SC2032,SC2033,SC2086 # This ssh is a subshell, and splits command lines into words.
 
 # rooted HOST TEXT moves the paths in TEXT into the host's folder.
 rooted() {
