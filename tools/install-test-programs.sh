@@ -3,7 +3,7 @@
 # from Debian (which takes root) or from conda-forge (which takes micromamba).
 
 debian_packages=()
-for pair in curl:curl chromium:chromium prometheus:prometheus promtool:prometheus node:nodejs systemd-analyze:systemd unshare:util-linux; do
+for pair in curl:curl chromium:chromium prometheus:prometheus promtool:prometheus node:nodejs systemd-analyze:systemd unshare:util-linux ip:iproute2 python3:python3; do
   command -v "${pair%%:*}" >/dev/null || debian_packages+=("${pair#*:}")
 done
 if ((${#debian_packages[@]})); then
