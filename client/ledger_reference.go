@@ -56,6 +56,9 @@ func absentReference(reference ledger.Reference, response *tallyv1.FindReference
 	if response.GetStatus() == "not_booked" {
 		return fmt.Errorf("%w: the reference %q is not booked at verified index %d", ErrNotFound, reference.Text, verified.Index)
 	}
+	if response.GetForgottenMs() == ledger.AnyDate {
+		return fmt.Errorf("%w: %q was used before, and the ledger cannot know for what or under which date", ErrForgotten, reference.Text)
+	}
 	return fmt.Errorf("%w: the ledger cannot know whether it booked %q, unless that is dated after %s", ErrForgotten,
 		reference.Text, ledgerfields.FormatDate(time.UnixMilli(response.GetForgottenMs())))
 }
