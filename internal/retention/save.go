@@ -69,7 +69,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
 		}
 		if k.stalled = held <= from; unsavable(err) {
-			err = errors.Join(err, k.takeDetour(&k.detour, use.Archive, held, limit))
+			err = errors.Join(err, k.takeDetour(&k.detour, use.Archive, held, limit), k.passLostPack(use.Archive, held, to))
 		}
 	}
 	more, saved := more && err == nil, k.archived.Load()

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tally/internal/storage/archive"
@@ -34,6 +35,18 @@ func (k *Keeper) takeDetour(d *detour, a *archive.Archive, from, limit uint64) e
 		d.next = 0
 	}
 	d.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(began)))
+	return err
+}
+
+// passLostPack lets a node that prunes go on past such a pack once it has been given up. The rest of the pack is set aside.
+func (k *Keeper) passLostPack(a *archive.Archive, from, to uint64) error {
+	if k.options.Retain == 0 {
+		return nil
+	}
+	gaps, err := a.Gaps(k.ctx)
+	if slices.ContainsFunc(gaps, func(gap archive.Gap) bool { return gap.First < to && gap.End > from }) {
+		_, err = k.log.PassLostPack(from, to)
+	}
 	return err
 }
 

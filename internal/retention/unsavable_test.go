@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther(t *testing.T) {
@@ -17,6 +19,7 @@ func TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			objects, s := h.archived(t)
 			a := s.options.Archive
+			s.Keeper.options.Retain = 0 // A node that prunes sets the pack aside instead.
 			use.Archive = a
 			s.UseArchive(use)
 			testkit.Must(t, s.Sync())
@@ -36,4 +39,31 @@ func TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPruningGoesOnPastADamagedPackOnceItIsGivenUpAndKeepsItsRest(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	objects.lose(t, "*04096.*")
+	synctest.Test(t, func(t *testing.T) {
+		s := h.keeping(t, "b", objects)
+		testkit.Must(t, s.Sync())
+		h.spoil(t, s, pack+7)
+		s.SetFloor(s.Size())
+		if _ = retainAWhile(s); s.First() > pack {
+			t.Fatalf("the log starts at index %d, though nothing was given up", s.First())
+		}
+		testkit.Must(t, s.options.Archive.GiveUp(t.Context(), pack, 2*pack))
+		time.Sleep(time.Hour)
+		if err := retainAWhile(s); s.First() < 4*pack {
+			t.Fatalf("the log still starts at index %d: %v", s.First(), err)
+		}
+		h.check(t, s, 3*pack)
+		testkit.Must(t, s.Install(h.anchor(s.Size()), h.Handovers)) // So the folder gets its last files.
+		_ = retainAWhile(s)
+		kept := logtest.Must(s.OpenSetAside(logtest.Must(s.SkippedLogs())[0].Dir))
+		defer kept.Close()
+		logtest.Must(kept.Record(pack + 8))
+	})
 }

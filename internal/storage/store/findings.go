@@ -82,9 +82,9 @@ func (f *findings) encode() []byte {
 	return seal(w)
 }
 
-// Sound reports that the log is Whole, and has no known damage, from this run or an earlier one. Only then does it count as a copy of the log.
+// Sound reports that the log lacks no file, and has no known damage, from this run or an earlier one. Only then does it count as a copy of the log.
 func (s *Store) Sound() bool {
-	whole, f := s.Whole(), &s.repairs.findings
+	whole, f := len(s.repairs.lacking.list()) == 0, &s.repairs.findings
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return whole && f.none()

@@ -20,9 +20,10 @@ const mendingSuffix = ".mending"
 
 // lacking is the files of the log that are being mended, by first position.
 type lacking struct {
-	mu    sync.Mutex
-	files map[Position]uint64 // how often each was found short, so that a new loss is not taken for the one just mended
-	found chan struct{}
+	mu      sync.Mutex
+	files   map[Position]uint64 // how often each was found short, so that a new loss is not taken for the one just mended
+	givenUp map[Position]uint64 // that count, when all that the file still lacked had been given up
+	found   chan struct{}
 }
 
 func (l *lacking) list() map[Position]uint64 {
@@ -31,11 +32,12 @@ func (l *lacking) list() map[Position]uint64 {
 	return maps.Clone(l.files)
 }
 
-// Whole reports that no file of the log is known to lack entries.
+// Whole reports that no file of the log is known to lack entries, but for those that no peer gives and an operator has given up.
 func (s *Store) Whole() bool {
-	s.repairs.lacking.mu.Lock()
-	defer s.repairs.lacking.mu.Unlock()
-	return len(s.repairs.lacking.files) == 0
+	l := &s.repairs.lacking
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return maps.Equal(l.files, l.givenUp)
 }
 
 func (m *repairer) mendingName(start Position) string {
@@ -123,7 +125,7 @@ func (r *recovery) resumeMending() error {
 // keepWhole mends the files that lack entries, as fast as copies come.
 func (m *repairer) keepWhole() {
 	for m.store.pause(retryDelay, m.lacking.found) {
-		if !m.store.Whole() {
+		if len(m.lacking.list()) > 0 {
 			_ = m.reportRepair(m.mendFiles())
 		}
 	}
@@ -133,7 +135,7 @@ func (m *repairer) keepWhole() {
 func (m *repairer) mendFiles() (failures error) {
 	files := m.lacking.list()
 	for _, start := range slices.Sorted(maps.Keys(files)) {
-		err := m.mendFile(start)
+		err := m.mendFile(start, files[start])
 		if err == nil {
 			err = m.writeBridge(start)
 		}
@@ -148,12 +150,19 @@ func (m *repairer) mendFiles() (failures error) {
 }
 
 // mendFile goes on past a tile that it cannot mend, since the others may still have a copy.
-func (m *repairer) mendFile(start Position) (failed error) {
-	s := m.store
+func (m *repairer) mendFile(start Position, losses uint64) (failed error) {
+	s, givenUp := m.store, true
 	for n := range m.tilesIn(start) {
-		if err := m.mendEntries(n); failed == nil && err != nil {
-			failed = m.reportRepair(err)
+		if err := m.mendEntries(n); err != nil {
+			if givenUp = givenUp && s.isGivenUp(n*tileWidth); failed == nil {
+				failed = m.reportRepair(err)
+			}
 		}
+	}
+	if failed != nil && givenUp && s.fetching.Err() == nil {
+		m.lacking.mu.Lock()
+		m.lacking.givenUp[start] = losses
+		m.lacking.mu.Unlock()
 	}
 	if failed == nil && s.options.FetchEnding != nil {
 		c := recertifier{store: s, start: start}
@@ -206,6 +215,7 @@ func (m *repairer) noteMended(start Position, losses uint64) error {
 		return err
 	}
 	delete(l.files, start)
+	delete(l.givenUp, start)
 	return s.options.FS.SyncDir(s.log.dir)
 }
 

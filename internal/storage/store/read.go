@@ -101,14 +101,20 @@ func (s *Store) batch(v *view, from, to uint64) ([]Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	slots, size := leading(t.slots[from%tileWidth:], min(to, v.size)-from)
-	buffer := make([]byte, size)
-	if err := s.readMending(v, buffer, row{t, from, slots}); err != nil {
+	slots, _ := leading(t.slots[from%tileWidth:], min(to, v.size)-from)
+	if s.hasGivenUpAny(row{t, from, slots}) { // Its length may not be its slot's.
+		slots = slots[:1]
+	}
+	buffer, err := s.readMending(v, row{t, from, slots})
+	if err != nil {
 		return nil, err
 	}
 	records := make([]Record, len(slots))
 	for i := range slots {
-		n := slots[i].bytes.length
+		n := len(buffer)
+		if i < len(slots)-1 {
+			n = int(slots[i].bytes.length)
+		}
 		if records[i].Entry, err = verify.ParseEntry(buffer[:n:n]); err != nil {
 			return nil, err
 		}
@@ -126,26 +132,26 @@ func leading(slots []slot, count uint64) (_ []slot, size int) {
 	return slots[:n], size
 }
 
-func (s *Store) readMending(v *view, buffer []byte, w row) error {
+func (s *Store) readMending(v *view, w row) ([]byte, error) {
 	r := cmp.Or(s.idle.take(), s.log.reader())
-	if _, err := r.entries(buffer, w, byLeaf); err == nil {
+	entries, err := s.readRow(r, nil, w, byLeaf)
+	if err == nil {
 		s.idle.put(r)
-		return nil
+		return entries, nil
 	}
 	r.close()
 	defer r.close()
-	_, err := r.entries(buffer, w, byLeaf)
-	err = s.overtaken(v, err)
-	if !errors.Is(err, ErrDamaged) {
-		return err
+	entries, err = s.readRow(r, entries[:0], w, byLeaf)
+	if err = s.overtaken(v, err); !errors.Is(err, ErrDamaged) {
+		return entries, err
 	}
 	if why := s.repairs.mendEntries(w.first / tileWidth); why != nil {
 		s.repairs.request(w.first)
-		return fmt.Errorf("%w: %w", err, why)
+		return nil, fmt.Errorf("%w: %w", err, why)
 	}
 	r.close()
-	_, err = r.entries(buffer, w, byLeaf)
-	return s.overtaken(v, err)
+	entries, err = s.readRow(r, entries[:0], w, byLeaf)
+	return entries, s.overtaken(v, err)
 }
 
 // Result returns the state machine's result for the entry at index.

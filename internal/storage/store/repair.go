@@ -37,7 +37,7 @@ func newRepairer(s *Store) *repairer {
 	return &repairer{
 		store:    s,
 		findings: findings{tiles: map[uint64]bool{}, found: make(chan struct{}, 1)},
-		lacking:  lacking{files: map[Position]uint64{}, found: make(chan struct{}, 1)},
+		lacking:  lacking{files: map[Position]uint64{}, givenUp: map[Position]uint64{}, found: make(chan struct{}, 1)},
 	}
 }
 
@@ -217,7 +217,7 @@ func (m *repairer) damagedAmong(w row) (damaged []uint64) {
 		}
 	}
 	for i := range w.slots {
-		if _, err := r.entries(make([]byte, w.slots[i].bytes.length), w.slice(i, i+1), byLeaf); err != nil {
+		if _, err := m.store.readRow(r, nil, w.slice(i, i+1), byLeaf); err != nil {
 			damaged = append(damaged, w.first+uint64(i))
 		}
 	}
@@ -244,7 +244,12 @@ func (m *repairer) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 		}
 		entry := &t.slots[index%tileWidth]
 		raw, ok := entry.match(m.withOwnAttachment(copies[index-from], entry.bytes), t.leaf(index%tileWidth))
-		if !ok {
+		if e := copies[index-from]; !ok && m.store.options.Genesis.Lost().Has(index) && e.Check() == nil && e.Leaf() == t.leaf(index%tileWidth) {
+			if err := m.keepThin(entry.bytes.at, e); err != nil {
+				return errors.Join(err, flush())
+			}
+			continue
+		} else if !ok {
 			return errors.Join(fmt.Errorf("a peer's copy of entry %d is not the same", index), flush())
 		}
 		if n := len(good) - 1; n >= 0 && good[n].at+Position(len(good[n].data)) == entry.bytes.at {

@@ -99,17 +99,14 @@ func (l Located) Read() (Span, error) {
 	}
 	r := l.store.log.reader()
 	defer r.close()
-	l.Entries = make([]byte, l.bytes)
-	rest := l.Entries
+	l.Entries = make([]byte, 0, l.bytes)
 	for _, w := range l.rows {
-		n, err := r.entries(rest, w, byChecksum)
-		if errors.Is(err, ErrDamaged) {
-			l.store.repairs.request(w.first)
-		}
-		rest = rest[n:]
-		if err != nil {
-			l.Entries = l.Entries[:l.bytes-len(rest)]
-			return l.Span, l.store.overtaken(l.view, err)
+		var err error
+		if l.Entries, err = l.store.readRow(r, l.Entries, w, byChecksum); err != nil {
+			if err = l.store.overtaken(l.view, err); errors.Is(err, ErrDamaged) {
+				l.store.repairs.request(w.first)
+			}
+			return l.Span, err
 		}
 	}
 	return l.Span, nil

@@ -52,6 +52,8 @@ var (
 	// ErrStopping: the call would have waited for the disk, after StopFetching.
 	ErrStopping = fmt.Errorf("the node is stopping: %w", context.Canceled)
 
+	// errUnread is ErrDamaged for bytes that may be sound.
+	errUnread   = fmt.Errorf("%w, or cannot be read just now", ErrDamaged)
 	errReadOnly = errors.New("the store is open for reading only")
 )
 
