@@ -37,15 +37,17 @@ type findings struct {
 func (f *findings) none() bool { return len(f.tiles) == 0 && f.unlisted == 0 }
 
 func (f *findings) add(n uint64, inIndex bool) {
-	switch was, listed := f.tiles[n]; {
-	case listed:
-		f.tiles[n] = was || inIndex
-	case len(f.tiles) >= maxFindings:
-		f.unlisted++
-	default:
-		f.tiles[n], f.queue = inIndex, append(f.queue, n)
-		wait.Nudge(f.found)
+	was, listed := f.tiles[n]
+	if f.tiles[n] = was || inIndex; listed {
+		return
 	}
+	// A new one goes first, and may take the last one's place, so that what cannot be mended holds up nothing that can.
+	if f.queue = slices.Insert(f.queue, 0, n); len(f.queue) > maxFindings {
+		delete(f.tiles, f.queue[maxFindings])
+		f.queue = f.queue[:maxFindings]
+		f.unlisted++
+	}
+	wait.Nudge(f.found)
 }
 
 // next returns the tile that has waited longest.

@@ -124,9 +124,9 @@ func (r *recovery) resumeMending() error {
 
 // keepWhole mends the files that lack entries, as fast as copies come.
 func (m *repairer) keepWhole() {
-	for m.store.pause(retryDelay, m.lacking.found) {
-		if len(m.lacking.list()) > 0 {
-			_ = m.reportRepair(m.mendFiles())
+	for rest := retryDelay; m.store.pause(rest, m.lacking.found); {
+		if rest = retryDelay; len(m.lacking.list()) > 0 && m.reportRepair(m.mendFiles()) != nil && m.store.Whole() {
+			rest = givenUpDelay
 		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	scrubDelay = 5 * time.Second
 	scrubRest  = 24 * time.Hour
 	retryDelay = time.Second
+	// givenUpDelay is for entries that were given up, of which a copy may still turn up.
+	givenUpDelay = 30 * time.Second
 )
 
 // pass is one scrub of the entries that there were when it began.
@@ -55,7 +57,11 @@ func (m *repairer) lookAgain(n uint64) error {
 	if err != nil {
 		return err
 	}
-	m.withdraw(func(f *findings) { f.tiles[n] = false })
+	m.withdraw(func(f *findings) {
+		if f.tiles[n] {
+			f.tiles[n] = false
+		}
+	})
 	return m.mendEntries(n)
 }
 
