@@ -33,8 +33,8 @@ func (b *book) notePadding(n *name, text string) {
 
 // spelling is the booking of a number with other leading zeros.
 type spelling struct {
-	entry uint64
-	same  bool // it booked the line's very command and date
+	entry uint64 // zero if it is spent
+	same  bool   // it booked the line's very command and date
 }
 
 func (b *book) otherSpellings(n *name, text string, line Command) (found []spelling) {
@@ -49,6 +49,8 @@ func (b *book) otherSpellings(n *name, text string, line Command) (found []spell
 		if entry, booked, known := b.booking(key); known {
 			contents, _ := hashContents(nil, key, reference, plain)
 			found = append(found, spelling{entry, contents == booked})
+		} else if b.isSpent(key) {
+			found = append(found, spelling{})
 		}
 	}
 	return found

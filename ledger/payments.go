@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -147,7 +148,7 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 	for _, s := range spellings {
 		// Only the newest of equal notes is found, and it may hide that of the spelling's own entry.
 		if s.same || b.version >= 5 && referenced >= s.entry {
-			entry = max(entry, s.entry)
+			entry = max(entry, cmp.Or(s.entry, referenced))
 		}
 	}
 	// Versions 2 and 3 remembered the lines of files among the references.

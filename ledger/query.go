@@ -124,7 +124,7 @@ type ReferenceState struct {
 	Booked bool
 	Entry  uint64
 	// Forgotten is the newest date, in Unix milliseconds, among the submitter's forgotten references, or zero.
-	// Up to that date the ledger cannot know whether a reference was booked.
+	// Up to that date the ledger cannot know whether a reference was booked. It is [AnyDate] if this text is known to be among them.
 	Forgotten int64
 }
 

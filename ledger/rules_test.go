@@ -143,10 +143,11 @@ func TestAReferenceIsBookedOnce(t *testing.T) {
 	b.want(ledger.Duplicate, "ann", ref("A", pay(10, 20, 5)))
 	b.pass(time.Millisecond)
 	b.want(ledger.TooOld, "ann", ref("A", pay(10, 20, 5)))
-	if got := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", "A")); got.Booked || got.Forgotten != today.UnixMilli() {
-		t.Errorf("a forgotten reference: %+v", got)
+	if got := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", "never")); got.Booked || got.Forgotten != today.UnixMilli() {
+		t.Errorf("a reference that may be forgotten: %+v", got)
 	}
-	b.want(ledger.OK, "ann", dated("A", today.Add(time.Millisecond), pay(10, 20, 5)))
+	b.want(ledger.TooOld, "ann", dated("A", today.Add(time.Millisecond), pay(10, 20, 5)))
+	b.want(ledger.OK, "ann", dated("never", today.Add(time.Millisecond), pay(10, 20, 5)))
 }
 
 func TestAFloodShortensOnlyItsOwnWindow(t *testing.T) {

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -63,4 +64,40 @@ func TestOfTwoFilesTheOneThatWasAskedForLaterHasTheBatch(t *testing.T) {
 	b.want(ledger.OK, "ann", ledger.CloseBatch{Batch: "feb"})
 	begin(ledger.Displaced, 5, 2, b.step.Index)
 	begin(ledger.OK, 5, 2, 0)
+}
+
+func TestAForgottenReferenceIsNotBookedUnderAnotherDate(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, nil)
+	b.want(ledger.OK, "ann", ref("000417", pay(10, 20, 5)))
+	b.pass(ledger.Remembered + time.Hour)
+	b = b.restored()
+	for _, date := range []time.Time{today, time.UnixMilli(b.step.Time), {}} {
+		b.want(ledger.TooOld, "ann", dated("000417", date, pay(10, 20, 5)))
+	}
+	if state := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", "000417")); state.Forgotten != ledger.AnyDate {
+		t.Errorf("%+v", state)
+	}
+	resaved := dated("417", time.Time{}, pay(10, 20, 5))
+	b.start(ledger.OK, "feb", 0, resaved).send(ledger.Overlap, resaved)
+	b.want(ledger.OK, "ann", dated("000418", time.Time{}, pay(10, 20, 5)))
+	b.want(ledger.OK, "bob", dated("000417", time.Time{}, pay(20, 10, 5)))
+}
+
+// spendAll has an owner book dated references, and lets them be forgotten.
+func (b *bank) spendAll(owner string, count int) {
+	for i := range count {
+		b.want(ledger.OK, owner, dated(fmt.Sprint("R", i), time.UnixMilli(b.step.Time), ledger.Note("")))
+	}
+	b.pass(ledger.Remembered + time.Hour)
+}
+
+func TestOneOwnersSpentReferencesLeaveRoomForAnothers(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, map[string]uint64{"undated": 512})
+	b.spendAll("bob", 1000)
+	b = b.restored()
+	b.spendAll("ann", 1)
+	b.want(ledger.TooOld, "ann", dated("R0", time.Time{}, ledger.Note("")))
+	b.want(ledger.OK, "bob", dated("new", time.Time{}, ledger.Note("")))
 }

@@ -150,6 +150,7 @@ func (b *book) forget(n *name) {
 	floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), block.i64(blockDateAt)))
 	floors.setI64(nameLinesFloorAt, max(floors.i64(nameLinesFloorAt), block.i64(blockLineAt)))
 	for i := range slot(block.u32(blockCountAt)) {
+		b.spendReference(n, oldest*blockRows+i)
 		b.erase(oldest*blockRows + i)
 	}
 	b.blocks.Free(oldest)

@@ -204,7 +204,7 @@ func (j *Job) readMemos(ctx context.Context, state standing, names map[ledger.Di
 			continue
 		}
 		reading.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, j.Patience)
+			ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
 			defer cancel()
 			found, err := j.Cluster.Entry(ctx, line.Entry, client.Freshness{MinIndex: line.Entry + 1})
 			mu.Lock()

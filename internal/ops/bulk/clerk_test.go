@@ -31,12 +31,22 @@ type bill struct {
 	payee     uint64
 	amount    int64
 	reference string
+	date      time.Time
+}
+
+func billOf(command ledger.Command) bill {
+	plain, reference := ledger.Unwrap(command)
+	return bill{plain.(ledger.Transfer).To, plain.(ledger.Transfer).Amount, reference.Text, reference.Date}
 }
 
 func rowsOf(file []bill) string {
 	var rows strings.Builder
 	for _, b := range file {
-		fmt.Fprintf(&rows, "%d,%d,%d,%s ", payer, b.payee, b.amount, b.reference)
+		fmt.Fprintf(&rows, "%d,%d,%d,%s", payer, b.payee, b.amount, b.reference)
+		if !b.date.IsZero() {
+			rows.WriteString(",," + b.date.Format(time.RFC3339Nano))
+		}
+		rows.WriteString(" ")
 	}
 	return rows.String()
 }
@@ -48,6 +58,9 @@ type clerk struct {
 	*rand.Rand
 	monthly   bool // last month's file was the same, so the command has --again
 	forgetful bool // the ledger has little room for payments by hand
+	unnoted   bool // it paid bills under an earlier version
+	upgrading bool // the story begins under version 4, which knows no post, no other date and no like name
+	prologue  int  // the events that no successor loses
 
 	file      []bill
 	copies    [][]bill // every earlier version
@@ -55,6 +68,18 @@ type clerk struct {
 	edited    map[uint64]bool
 	elsewhere map[uint64]bool  // it was offered outside the batch
 	late      []client.Command // commands of killed runs that are still on their way
+}
+
+// anyDate is now, or none.
+func (c *clerk) anyDate() time.Time {
+	if c.terms.Version > 3 && (c.upgrading || c.IntN(2) == 0) {
+		return time.Time{}
+	}
+	return c.now.Add(time.Millisecond)
+}
+
+func (c *clerk) under(text string, command ledger.Command) ledger.Command {
+	return ledger.Referenced{Reference: ledger.Reference{Text: text, Date: c.anyDate()}, Command: command}
 }
 
 func (c *clerk) addBill() {
@@ -65,6 +90,7 @@ func (c *clerk) addBill() {
 		c.owed[b.payee] = 2
 	case 1:
 		b.reference = fmt.Sprintf("%06d", b.payee)
+		b.date = c.anyDate()
 	}
 	for range c.owed[b.payee] {
 		c.file = slices.Insert(c.file, c.IntN(len(c.file)+1), b)
@@ -138,8 +164,13 @@ func (f *faulty) Query(ctx context.Context, query []byte, fresh client.Freshness
 // send makes one run, and checks whatever it calls paid.
 func (c *clerk) send(name string, file []bill) {
 	j := c.job(name, rowsOf(file))
-	way := &faulty{clerk: c, lies: !c.monthly && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
-	j.Cluster, j.Again = way, c.monthly && name == batch
+	// Which payments lack notes is taken on two voters' word. All else the ledger checks, whatever the sender is told.
+	checked := !c.unnoted && (!c.forgetful || c.terms.Version == 4)
+	way := &faulty{clerk: c, lies: !c.monthly && checked && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
+	j.Cluster, j.Again = way, c.monthly && mistyped(name, batch)
+	if c.monthly && !j.Again {
+		j.Repeats = "january"
+	}
 	s, err := j.Run(c.t.Context())
 	way.release()
 	if err != nil || way.lies {
@@ -159,8 +190,8 @@ func (c *clerk) send(name string, file []bill) {
 func (c *clerk) paidBy(name string) (bills []bill) {
 	for payee := range uint64(len(c.owed)) {
 		for _, p := range c.paid[10+payee] {
-			if _, reference := ledger.Unwrap(p.Command); p.batch == name {
-				bills = append(bills, bill{10 + payee, p.amount, reference.Text})
+			if p.batch == name {
+				bills = append(bills, billOf(p.Command))
 			}
 		}
 	}
@@ -181,7 +212,7 @@ func (c *clerk) mayPayElsewhere(b bill) bool {
 	for _, name := range c.batchOf {
 		begun = begun || name == batch
 	}
-	return !c.edited[b.payee] && (begun || !c.monthly && !c.forgetful)
+	return !c.edited[b.payee] && (begun || !c.monthly && (!c.forgetful || c.terms.Version != 4 || !c.upgrading))
 }
 
 // payByHand pays a bill that is still owed, and leaves it in the file.
@@ -191,16 +222,48 @@ func (c *clerk) payByHand() {
 		return
 	}
 	var command ledger.Command = pay(payer, b.payee, b.amount)
-	switch choice := c.IntN(3); {
+	c.elsewhere[b.payee] = true
+	switch choice := c.IntN(4); {
+	case choice == 3 && b.reference == "" && (!c.upgrading || c.terms.Version > 4):
+		c.postPart(b)
+		return
 	case choice == 0:
 		command = ledger.Legs{pay(payer, b.payee, b.amount), pay(1, 3, 1)}
 	case choice == 1 && b.reference != "":
-		command = referenced(b.reference, command)
+		command = c.under(b.reference, command)
 	case choice == 1:
-		command = referenced(fmt.Sprint("urgent ", b.payee), command)
+		command = c.under(fmt.Sprint("urgent ", b.payee), command)
 	}
-	c.elsewhere[b.payee] = true
 	c.apply(command.Encode())
+}
+
+// postPart pays a bill out of a larger hold.
+func (c *clerk) postPart(b bill) {
+	text := fmt.Sprint("order ", c.Uint64())
+	c.apply(c.under(text, ledger.Hold{From: payer, To: b.payee, Amount: b.amount + 10, Timeout: time.Hour}).Encode())
+	c.apply(ledger.Post{Hold: ledger.HoldID{Reference: text}, Amount: b.amount}.Encode())
+}
+
+// resend pays a bill by hand under the reference that has paid it, which may be forgotten by now.
+func (c *clerk) resend() {
+	for _, p := range c.paid[c.file[c.IntN(len(c.file))].payee] {
+		if plain, reference := ledger.Unwrap(p.Command); reference.Text != "" {
+			c.apply(c.under(reference.Text, plain).Encode())
+		}
+	}
+}
+
+// sendElsewhere sends the file or a part of it under a new name, perhaps as a spreadsheet saves it.
+func (c *clerk) sendElsewhere() {
+	part := slices.DeleteFunc(slices.Clone(c.file[c.IntN(len(c.file))*c.IntN(2):]), func(b bill) bool { return !c.mayPayElsewhere(b) })
+	for i, b := range part {
+		if c.elsewhere[b.payee] = true; b.reference != "" && c.IntN(2) == 0 {
+			part[i].reference, part[i].date = strings.TrimLeft(b.reference, "0"), c.anyDate()
+		}
+	}
+	if len(part) > 0 && (!c.forgetful || c.terms.Version > 4) { // Version 4 lets a new batch begin over a gap.
+		c.send(fmt.Sprint("other-", c.IntN(2)), part)
+	}
 }
 
 // edit changes a line, whether or not it is paid.
@@ -222,19 +285,13 @@ func (c *clerk) edit() {
 
 func (c *clerk) act() {
 	c.copies, c.file = append(c.copies, c.file), slices.Clone(c.file)
-	switch c.IntN(12) {
+	switch c.IntN(15) {
 	case 0, 1:
 		c.send(batch, c.file)
 	case 2:
 		c.send(batch, c.copies[c.IntN(len(c.copies))])
-	case 3: // the file or a part of it, under a name that is mistyped or new
-		part := slices.DeleteFunc(slices.Clone(c.file[c.IntN(len(c.file))*c.IntN(2):]), func(b bill) bool { return !c.mayPayElsewhere(b) })
-		for _, b := range part {
-			c.elsewhere[b.payee] = true
-		}
-		if len(part) > 0 && !c.forgetful { // A new batch is compared only with what is remembered.
-			c.send(fmt.Sprint("other-", c.IntN(2)), part)
-		}
+	case 3:
+		c.sendElsewhere()
 	case 4:
 		c.deliver()
 	case 5:
@@ -256,6 +313,18 @@ func (c *clerk) act() {
 		if c.IntN(4) == 0 {
 			c.apply(ledger.CloseBatch{Batch: batch}.Encode())
 		}
+	case 12:
+		c.resend()
+	case 13: // With none of its lines paid, the mistyped name would be a new batch, and --again the clerk's word for all so far.
+		if slices.ContainsFunc(c.paidBy(batch), func(b bill) bool { return b.reference == "" && slices.Contains(c.file, b) }) && c.monthly && c.terms.Version > 4 {
+			c.send("Febuary", c.file)
+		}
+	case 14:
+		if c.terms.Version < newest {
+			c.begin(newest, c.terms.Bounds)
+		} else if c.IntN(3) == 0 {
+			c.world, c.late = c.successor(c.prologue+c.IntN(1+len(c.events)-c.prologue)), nil
+		}
 	}
 }
 
@@ -271,12 +340,14 @@ func (c *clerk) finish() {
 	var file []bill
 	for _, line := range booked {
 		command, _ := ledger.ParseCommand(c.log[line.Entry])
-		plain, reference := ledger.Unwrap(command)
-		file = append(file, bill{plain.(ledger.Transfer).To, plain.(ledger.Transfer).Amount, reference.Text})
+		file = append(file, billOf(command))
 	}
 	offered := map[uint64]int{}
 	for _, b := range c.file {
 		if offered[b.payee]++; offered[b.payee] > len(c.paid[b.payee]) {
+			if b.reference != "" { // Its date may be too old by now.
+				b.date = c.anyDate()
+			}
 			file = append(file, b)
 		}
 	}
@@ -289,22 +360,36 @@ func (c *clerk) finish() {
 	}
 }
 
+func (w *world) newMonth() {
+	w.record((*world).newMonth)
+	clear(w.paid)
+}
+
 func tell(t *testing.T, seed uint64) {
-	c := &clerk{world: newWorld(t, 4), Rand: rand.New(rand.NewPCG(seed, 0)), owed: map[uint64]int{}, edited: map[uint64]bool{}, elsewhere: map[uint64]bool{}}
+	version := [...]uint64{newest, newest, 3, 4, 4}[seed%5]
+	c := &clerk{world: newWorld(t, version), Rand: rand.New(rand.NewPCG(seed, 0)), owed: map[uint64]int{}, edited: map[uint64]bool{}, elsewhere: map[uint64]bool{}}
+	c.upgrading, c.unnoted = seed%5 == 4, seed%5 == 2 || seed%5 == 3
 	for range 6 {
 		c.addBill()
 	}
 	if c.forgetful = seed%4 == 1; c.forgetful {
-		c.begin(4, map[string]uint64{"payments": 64})
+		c.begin(version, map[string]uint64{"payments": 64})
 	}
-	if c.monthly = seed%3 == 0; c.monthly {
+	if c.monthly = seed%3 == 0; c.unnoted {
+		c.must(pay(1, payer, 40))
+		c.payByHand()
+		c.payByHand()
+		c.begin(newest, c.terms.Bounds)
+	}
+	if c.monthly {
 		c.must(pay(1, payer, 10_000))
 		last := slices.DeleteFunc(slices.Clone(c.file), func(b bill) bool { return b.reference != "" })
 		c.want(c.job("january", rowsOf(last)+"1,4,1"), "0 refused")
-		clear(c.paid)
+		c.newMonth()
 	}
 	c.must(pay(1, payer, 1+c.Int64N(60)))
-	for range 30 {
+	c.prologue = len(c.events)
+	for range 38 {
 		c.act()
 	}
 	c.finish()

@@ -42,6 +42,9 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 		return err
 	}
 	rest, err := j.describeRest(ctx, "")
+	if _, err := os.Stat(j.File.Name + ".progress"); err == nil {
+		rest += fmt.Sprintf(" If %s.progress is left from another file of this name, delete it.", j.File.Name)
+	}
 	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
 }
 
@@ -73,7 +76,7 @@ func (j *Job) findTrace(ctx context.Context, key ledger.Digest, claim []byte, pa
 	if row, err := askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key)); err != nil || row.Round > 0 {
 		return err == nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
 	defer cancel()
 	sum := sha256.Sum256(append(claim, j.Cluster.Name()...))
 	account, err := j.Cluster.Balance(ctx, binary.BigEndian.Uint64(sum[:])|1<<63, j.fresh)

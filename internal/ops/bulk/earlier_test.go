@@ -45,7 +45,7 @@ func TestAFileBesideAProgressFileIsNotPaidAgain(t *testing.T) {
 	if err := os.WriteFile(j.File.Name+".progress", nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	w.want(j, "by an earlier release")
+	w.want(j, "by an earlier release", "pay.progress is left")
 }
 
 // The unpaid lines of such a batch may have been paid by hand since, and nothing recorded where it began.

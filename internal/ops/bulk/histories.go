@@ -43,6 +43,7 @@ type history struct {
 	query   client.HistoryQuery // for the next page
 	posts   map[ledger.HoldID]post
 	whole   bool
+	plods   bool // a seek has failed
 	failure string
 }
 
@@ -142,9 +143,23 @@ func (u *unnoted) read(ctx context.Context, s *histories, h *history, movements 
 			if time.Since(asked) < u.Patience/50 {
 				h.query.Limit = min(4*h.query.Limit, firstTurn)
 			}
+			u.skipNoted(ctx, h)
 		}
 	}
 	return nil
+}
+
+// skipNoted spares a history the pages after the stretch, which never stop growing.
+func (u *unnoted) skipNoted(ctx context.Context, h *history) {
+	if h.whole || h.plods || *h.query.Start <= u.until {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, u.Patience)
+	defer cancel()
+	start, err := u.Cluster.SeekHistory(ctx, h.query.Account, *h.query.Start, u.until)
+	if h.plods = err != nil; !h.plods {
+		h.query.Start = &start
+	}
 }
 
 // take notes a page, and says for how many movements it counts.

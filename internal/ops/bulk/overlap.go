@@ -108,7 +108,7 @@ func (j *Job) describeUncompared(c *comparison) string {
 		len(j.summary.Uncompared), c.since, c.until-1)
 	for _, cause := range [][2]string{
 		{denied, " You may read neither account of some."},
-		{pruned, " Some histories are pruned."},
+		{pruned, " Some histories are pruned: if the archive is away, try again when it is back."},
 		{archiveAway, " The archive did not answer: try again when it does."},
 		{outOfTime, " The histories are long: a longer --timeout reads further."},
 	} {

@@ -21,7 +21,7 @@ type standing struct {
 func (j *Job) sameFile(state standing) bool { return state.File == j.digest }
 
 func (j *Job) query(ctx context.Context, query []byte, fresh client.Freshness) (client.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
 	defer cancel()
 	return j.Cluster.Query(ctx, query, fresh)
 }
@@ -41,7 +41,7 @@ func askFor[A ledger.Answers](ctx context.Context, j *Job, query []byte) (none A
 }
 
 func (j *Job) passBarrier(ctx context.Context) (client.Freshness, error) {
-	ctx, cancel := context.WithTimeout(ctx, j.Patience)
+	ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
 	defer cancel()
 	return j.Cluster.Barrier(ctx)
 }

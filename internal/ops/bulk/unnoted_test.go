@@ -231,3 +231,14 @@ func TestAClusterThatHasNotedEveryPaymentIsAskedForNoHistory(t *testing.T) {
 	j.Cluster = shut{w, client.ErrUnavailable}
 	w.want(j, "ok, 1 booked")
 }
+
+func TestASearchSkipsThePaymentsThatAreNoted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.must(pay(1, 2, 7))
+	w.begin(newest, nil)
+	w.flood(20_000)
+	if w.want(through(payerOnly{w, 0}, w.job("may", "1,2,7")), "1 of its unpaid"); w.read > 20_000 {
+		t.Errorf("it read %d bytes", w.read)
+	}
+}

@@ -30,10 +30,12 @@ type world struct {
 	ledger  *ledger.Ledger
 	terms   machine.Terms
 	log     [][]byte
+	events  []event
 	now     time.Time
 	paid    map[uint64][]booking // to each account
 	booked  []client.Movement
-	history map[uint64][]int // each account's places among those
+	history map[uint64][]int  // each account's places among those
+	heldFor map[string]uint64 // each hold's credited account
 	opened  map[uint64]bool
 	results map[ledger.Code]int
 	read    int               // bytes of answers
@@ -47,19 +49,42 @@ type booking struct {
 	batch  string
 }
 
-func newWorld(t *testing.T, version uint64) *world {
-	w := &world{
+func emptyWorld(t *testing.T) *world {
+	return &world{
 		t: t, ledger: ledger.New(user), log: make([][]byte, 10), now: time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC), terms: machine.Terms{Version: 1},
 		paid: map[uint64][]booking{}, opened: map[uint64]bool{}, results: map[ledger.Code]int{}, batchOf: map[uint64]string{},
-		history: map[uint64][]int{},
+		history: map[uint64][]int{}, heldFor: map[string]uint64{},
 	}
+}
+
+func newWorld(t *testing.T, version uint64) *world {
+	w := emptyWorld(t)
 	w.begin(version, nil)
 	w.must(ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2, Count: 200})
 	return w
 }
 
+// event is what happened at an index.
+type event struct {
+	index  int
+	replay func(*world)
+}
+
+func (w *world) record(replay func(*world)) { w.events = append(w.events, event{len(w.log), replay}) }
+
+// successor has lost all but so many events, and gives their indexes to others.
+func (w *world) successor(kept int) *world {
+	next := emptyWorld(w.t)
+	for _, e := range w.events[:kept] {
+		next.log = append(next.log, make([][]byte, e.index-len(next.log))...)
+		e.replay(next)
+	}
+	return next
+}
+
 // begin puts a version and bounds in force.
 func (w *world) begin(version uint64, bounds map[string]uint64) {
+	w.record(func(w *world) { w.begin(version, bounds) })
 	w.terms = machine.Terms{Version: version, Previous: w.terms.Version, Index: uint64(len(w.log)), Time: w.now.UnixMilli(), Bounds: bounds}
 	w.ledger.Begin(w.terms)
 	w.log = append(w.log, nil)
@@ -68,6 +93,7 @@ func (w *world) begin(version uint64, bounds map[string]uint64) {
 func (w *world) pass(d time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.record(func(w *world) { w.pass(d) })
 	w.now = w.now.Add(d)
 	w.ledger.Tick(&machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()})
 	w.log = append(w.log, nil)
@@ -76,6 +102,7 @@ func (w *world) pass(d time.Duration) {
 func (w *world) apply(data []byte) (client.Receipt, ledger.Code) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.record(func(w *world) { w.apply(data) })
 	w.now = w.now.Add(time.Millisecond)
 	step := machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}
 	raw := append([]byte(nil), w.ledger.Execute(&step, user, data)...)
@@ -109,9 +136,14 @@ func (w *world) note(command ledger.Command, batch string) {
 			w.note(leg, batch)
 		}
 	default:
-		plain, _ := ledger.Unwrap(c)
-		if t, is := plain.(ledger.Transfer); is {
+		switch plain, reference := ledger.Unwrap(c); t := plain.(type) {
+		case ledger.Transfer:
 			w.paid[t.To] = append(w.paid[t.To], booking{c, t.Amount, batch})
+		case ledger.Hold:
+			w.heldFor[reference.Text] = t.To
+		case ledger.Post:
+			to := w.heldFor[t.Hold.Reference]
+			w.paid[to] = append(w.paid[to], booking{c, t.Amount, batch})
 		}
 	}
 }
@@ -201,6 +233,21 @@ func (w *world) History(_ context.Context, query client.HistoryQuery, _ client.F
 		page.Movements, w.read = append(page.Movements, m), w.read+len(m.Entry.Command)
 	}
 	return page, nil
+}
+
+func (w *world) SeekHistory(_ context.Context, account, start, index uint64) (uint64, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, place := range w.history[account] {
+		if w.booked[place].Index >= index {
+			return w.booked[place].Index, nil
+		}
+	}
+	return start, nil
+}
+
+func (*world) WithPatience(ctx context.Context, patience time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, patience)
 }
 
 // dying is a sender that is killed after so many commands.

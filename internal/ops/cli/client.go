@@ -56,6 +56,9 @@ func (a *app) withReader(node string, use func(*client.Reader) error) error {
 }
 
 func (a *app) withReaderFor(f *readFlags, use func(*client.Reader) error) error {
+	if f.limit.MaxStaleness < 0 {
+		return usageError("--max-staleness cannot be negative")
+	}
 	settings, err := a.clientConfig(f.node)
 	if err != nil {
 		return err

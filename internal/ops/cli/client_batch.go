@@ -25,6 +25,9 @@ func (a *app) batchListCommand() *cobra.Command {
 		Use: "list", Short: "List your batches that have lines unsent or refused", Example: "  tally batch list", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return a.withReader("", func(r *client.Reader) error {
+				if name := r.Trust().History().Genesis().Machine; name != ledger.Name {
+					return fmt.Errorf("batches are the ledger's, and this cluster runs the state machine %q", name)
+				}
 				ctx, cancel := a.deadline(command.Context())
 				defer cancel()
 				batches := []openBatch{}

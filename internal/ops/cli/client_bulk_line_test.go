@@ -98,3 +98,12 @@ func TestAFileWaitsForHistoriesThatAreStillArriving(t *testing.T) {
 	s.MustRun("bulk", s.write("past", strings.Repeat(fees.String(), 330)), "--batch", "past")
 	s.wantPaidSlowly(8*time.Microsecond, 5*time.Second, strings.ReplaceAll(fees.String(), `"amount": 1`, `"amount": 7`))
 }
+
+func TestAFileWaitsForAListOfPaidLinesThatIsStillArriving(t *testing.T) {
+	testkit.Slow(t)
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	paid := strings.Repeat(transferLine(1, 2, 1), 8000)
+	s.MustRun("bulk", s.write("first", paid), "--batch", "may")
+	s.wantPaidSlowly(36*time.Microsecond, 5*time.Second, transferLine(1, 2, 7)+paid)
+}

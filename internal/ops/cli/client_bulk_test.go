@@ -68,6 +68,7 @@ func TestAFileIsPaidOnceUnderItsName(t *testing.T) {
 	s.wantBalance(3, 110)
 
 	s.want(4, "no_account", send("2,9,1\n", "--batch", "july")...)
+	s.want(2, "cancel", "batch", "cancel", "july")
 	s.MustRun("batch", "close", "july")
 	s.want(0, "no open batch", "batch", "list")
 	s.want(4, "no_batch", "batch", "close", "august")
@@ -93,6 +94,11 @@ func TestAReferenceByHandNeedsNoDate(t *testing.T) {
 	s.want(0, "0 booked, 1 booked before", "bulk", s.write("pay", "from,to,amount,reference\n1,5,7,R\n"), "--batch", "may")
 	s.want(2, "--reference", "transfer", "1", "5", "7", "--date", "2027-01-05")
 	s.wantBalance(5, 7)
+	hold := []string{"hold", "1", "5", "7", "--for", "1h", "--reference", "H"}
+	s.MustRun(hold...)
+	s.MustRun("void", "H")
+	s.want(0, "that hold may have ended", hold...)
+	s.want(2, "negative", "balance", "5", "--max-staleness=-1s")
 }
 
 func TestARunThatReachesABoundSaysWhich(t *testing.T) {
@@ -202,7 +208,7 @@ func (s session) forgetLines(n int) {
 }
 
 func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
+	s := startSession(t, testcluster.Options{FourthRules: true}) // Later versions book no text twice.
 	s.MustRun("open", "2")
 	s.MustRun("bounds", "references=64")
 	pay := func(n int) []string {
@@ -211,11 +217,16 @@ func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
 	s.MustRun(pay(0)...)
 	s.forgetLines(1)
 	s.MustRun(pay(100)...)
+	s.MustRun("upgrade", "finish")
 	s.want(5, "cannot know", "find", "reference", "INV-1", "--date", dated(0))
 	s.want(5, "too_old", pay(0)...)
 	s.want(4, "under another date", "find", "reference", "INV-1", "--date", dated(101))
 	s.want(4, "reference_reused", pay(101)...)
 	s.MustRun("find", "reference", "INV-1")
+	s.forgetLines(200)
+	s.want(5, "too_old", pay(300)...)
+	s.want(5, "was used before", "find", "reference", "INV-1", "--date", dated(300))
+	s.wantBalance(2, 10)
 }
 
 func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {

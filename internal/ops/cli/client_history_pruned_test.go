@@ -2,10 +2,13 @@ package cli_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"tally/client"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -57,4 +60,26 @@ func TestAHistoryIsReadFromTheOnlyVoterThatHasNotPrunedIt(t *testing.T) {
 		_, err := s.Client("admin").History(s.Context(), client.HistoryQuery{Account: 2, SkipArchive: true}, client.Freshness{Barrier: true})
 		return err
 	})
+}
+
+func TestAFileThatNeedsAnArchiveWhichIsAwayIsNotSent(t *testing.T) {
+	archive := filepath.Join(t.TempDir(), "archive")
+	testkit.Must(t, os.Mkdir(archive, 0o700))
+	s := startSession(t, testcluster.Options{ThirdRules: true, Args: []string{"--archive", archive, "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--count", "2", "--amount", "100", "--from", "1")
+	s.MustRun("transfer", "2", "3", "5")
+	s.MustRun("upgrade", "finish")
+	s.Prune(logtest.Must(s.Client("admin").Barrier(s.Context())).MinIndex, s.Voters...)
+	for _, n := range s.Voters {
+		n.Stop()
+	}
+	testkit.Must(t, os.Rename(archive, archive+".away"))
+	for _, n := range s.Voters {
+		n.Start()
+	}
+	for _, n := range s.Voters {
+		n.AwaitReady()
+	}
+	s.MustFail(4, []string{"bulk", s.write("pay", transferLine(2, 3, 5)), "--batch", "may"}, "NOT COMPARED", "transfer 5 from 2 to 3", "archive")
+	s.wantBalance(3, 105)
 }

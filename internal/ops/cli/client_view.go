@@ -42,6 +42,7 @@ type entryView struct {
 	CertifiedAt time.Time        `json:"certified_at,omitzero"`
 	Verified    *client.Verified `json:"verified,omitempty"`
 
+	hold bool
 	code ledger.Code
 }
 
@@ -73,6 +74,8 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 		if command, err := ledger.ParseCommand(e.Command); err == nil {
 			if v.code == ledger.Duplicate {
 				command = ledger.WithoutPayees(command)
+				plain, _ := ledger.Unwrap(command)
+				_, v.hold = plain.(ledger.Hold)
 			}
 			v.Summary, v.Ledger = ledger.Describe(command), ledgerfields.JSON(command)
 		}
@@ -159,6 +162,9 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 	}
 	if v.code == ledger.Duplicate {
 		t.row("booked", fmt.Sprintf("before, as entry %d; this entry moved nothing", v.FirstEntry))
+		if v.hold {
+			t.row("held", "nothing by this entry, and that hold may have ended since")
+		}
 	}
 	if !v.Time.IsZero() {
 		t.row("time", v.Time.Format(timeLayout))

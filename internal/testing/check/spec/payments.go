@@ -105,6 +105,8 @@ func (l *Ledger) newestEqual(b *batch, line Command) (entry uint64) {
 		other.Under = &Reference{text, c.Under.Date}
 		if known := l.Booking(l.submitter, text, latest); known != nil && text != c.Under.Text && (line.Op != OpPost && known.essence == other.essence() || l.version >= 5 && referenced >= known.Index) {
 			entry = max(entry, known.Index)
+		} else if known == nil && text != c.Under.Text && l.Spent(l.submitter, text, latest) {
+			entry = max(entry, referenced)
 		}
 	}
 	return entry

@@ -17,6 +17,7 @@ type namespace struct {
 	bookings map[string]past[*Booking]
 	blocks   [2][][]*Booking // the second are those that were dated ahead
 	floor    past[int64]
+	spent    map[string]past[bool] // No schedule reaches the bound on these.
 }
 
 func (n *namespace) size() int { return len(n.blocks[0]) + len(n.blocks[1]) }
@@ -37,7 +38,7 @@ type memory struct {
 
 func (m *memory) meet(name string) *namespace {
 	if m.names[name] == nil {
-		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}}
+		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}, spent: map[string]past[bool]{}}
 		m.order = append(m.order, m.names[name])
 	}
 	return m.names[name]
@@ -59,6 +60,11 @@ func (m *memory) Floor(name string, size uint64) int64 {
 	return 0
 }
 
+// Spent reports whether the name's reference was forgotten under version 5 or later, within size entries.
+func (m *memory) Spent(name, text string, size uint64) bool {
+	return m.names[name] != nil && m.names[name].spent[text].at(size)
+}
+
 func (l *Ledger) referenced(c Command) Code {
 	if c.Under == nil {
 		return l.execute(c)
@@ -73,7 +79,7 @@ func (l *Ledger) referenced(c Command) Code {
 		return referenceReused
 	case c.Under.Date > l.time+dayMs:
 		return invalid
-	case forgotten:
+	case forgotten, l.Spent(l.submitter, c.Under.Text, latest):
 		return tooOld
 	}
 	code := l.execute(c)
@@ -119,7 +125,7 @@ func (l *Ledger) forget(n *namespace) {
 	}
 	floor := n.floor.at(latest)
 	for _, b := range (*blocks)[0] {
-		floor = max(floor, b.Date)
+		floor, n.spent[b.Text] = max(floor, b.Date), n.spent[b.Text].with(l.index, l.version >= 5)
 		if h := l.Hold(b.Index, latest); h != nil && l.version >= 3 {
 			h.outlasts = b
 		} else {
