@@ -43,6 +43,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "PrepareSwap": pki.Admin, "Move": pki.Admin,
 	"AppointNotary": pki.Admin, "FindNotary": pki.Voter,
 	"ListCopies": pki.Admin, "CheckCopy": pki.Admin,
+	"ReadCopy": pki.Admin | pki.Reader | pki.Voter | pki.Learner, "GetVolume": pki.Admin | pki.Reader | pki.Voter | pki.Learner,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor | pki.Voter | pki.Learner, "Depose": pki.Admin | pki.Learner, "ListCallers": pki.Admin, "Examine": pki.Admin, "Resume": pki.Admin,
 }
 

@@ -28,6 +28,7 @@ var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/PrepareSwap": pki.Admin, "AdminService/Move": pki.Admin,
 	"AdminService/AppointNotary": pki.Admin, "AdminService/FindNotary": pki.Voter,
 	"RetentionService/ListCopies": pki.Admin, "RetentionService/CheckCopy": pki.Admin,
+	"RetentionService/ReadCopy": nodes | pki.Admin | pki.Reader, "RetentionService/GetVolume": nodes | pki.Admin | pki.Reader,
 	"AdminService/Testify": watchers | pki.Voter | pki.Learner, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,
 	"AdminService/Depose": pki.Admin | pki.Learner, "AdminService/ListCallers": pki.Admin,
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,

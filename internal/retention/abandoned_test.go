@@ -35,7 +35,7 @@ func TestAnAbandonedPackCostsNoLastCopy(t *testing.T) {
 			holder := h.keeping(t, "learner", objects)
 			objects.lose(t, "*04096.*")
 			refill(t, objects)
-			holder.UseArchive(Use{Archive: holder.options.Archive, Known: true, Checked: 5 * pack, Watched: new(uint64(0))})
+			holder.UseArchive(Use{Archive: holder.options.Archive, Known: true, Checked: 5 * pack})
 			holder.SetFloor(holder.Size())
 			err := retainAWhile(holder)
 			if r, readErr := holder.Record(2*pack - 1); readErr != nil || r.Entry.Leaf() != h.Entries[2*pack-1].Leaf() {

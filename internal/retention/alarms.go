@@ -31,6 +31,9 @@ func (k *Keeper) reportArchive(err error, failing time.Duration) {
 	alarms, vanished := k.options.Alarms, k.vanished
 	if vanished != nil {
 		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(), k.mendAdvice(vanished))
+	} else if k.doubts.stand() {
+		alarms.Raise(alarmArchiveIncomplete, "This node does not prune its log, since the archive has missed objects, and it has yet to see that they are back.",
+			"Make sure that this node can read the archive. It then ends this alarm, or names what is missing.")
 	} else if dir, why := k.stranded(); why != nil {
 		alarms.Raise(alarmArchiveIncomplete, fmt.Sprintf("%s holds entries that the archive lacks, and this node cannot save them: %v", dir, why),
 			"Put the missing objects back from a copy, or let this node write to the archive. Failing that, the folder may be the last copy: move it elsewhere, and keep it.")
@@ -56,6 +59,9 @@ func (k *Keeper) raiseArchiveFailing(err error) {
 	if unsavable(err) {
 		advice = "The archive lacks a pack, and this node's own copy of it is thin or damaged. Put the objects back from a copy. " +
 			"Failing that, the data folder may have all that is left of the pack: move it elsewhere, keep it, and start the node on an empty one."
+	} else if errors.Is(err, errOnlyCopy) {
+		advice = "The archive cannot take that from this node, which still serves it. Put the objects back from a copy. " +
+			"Failing that, move the data folder elsewhere before the disk fills, keep it, and start the node on an empty one."
 	}
 	k.options.Alarms.Raise(alarmArchiveFailing, "This node keeps its whole log, since it cannot archive it: "+err.Error(), advice)
 }

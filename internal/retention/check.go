@@ -70,7 +70,7 @@ func (k *Keeper) checkInTurn() error {
 	size := k.archivedSize()
 	if size < archive.PackSize {
 		k.checkedAt, k.vanished = time.Now(), nil
-		return nil
+		return k.recheck()
 	}
 	if k.checkedAt.IsZero() {
 		k.nextCheck = rand.Uint64N(size) //nolint:gosec // Nodes that often restart should still reach every group.
@@ -90,6 +90,9 @@ func (k *Keeper) checkInTurn() error {
 	}
 	if err == nil {
 		err = k.noteGaps()
+	}
+	if err == nil {
+		err = k.recheck()
 	}
 	if err == nil {
 		k.vanished = nil

@@ -34,51 +34,32 @@ func readBack(ctx context.Context, a *archive.Archive, anchor archive.Anchor, fr
 	return matched(ctx, a, from, Bytes, a.ReadBack(ctx, anchor, from, to))
 }
 
-// compareRoots makes sure that each pack's head is of this log. An object with the right name may hold another history.
-func (k *Keeper) compareRoots(a *archive.Archive, from, to uint64) (Match, error) {
-	weakest := Roots
-	for end := packStart(from) + archive.PackSize; end <= to; end += archive.PackSize {
-		k.waiting.Store(new(time.Now()))
-		anchor, err := k.log.Anchor(end)
-		if err != nil {
-			return Unseen, err
-		}
-		match, err := matched(k.ctx, a, end-1, Roots, a.CompareRoots(k.ctx, anchor))
-		if weakest = min(weakest, match); match == Unseen {
-			return Unseen, err
-		}
-	}
-	return weakest, nil
-}
-
-// compareBytes writes again what differs. Entries from a time when the node was thin can only be read back.
+// compareBytes writes again what differs. Entries that lack their attachments can only be read back.
 func (k *Keeper) compareBytes(a *archive.Archive, from, to uint64) (Match, error) {
 	err := a.Compare(k.ctx, archiveSource{Store: k.log, keeper: k}, from, to)
 	if errors.Is(err, archive.ErrThin) {
-		var anchor archive.Anchor
-		if anchor, err = k.log.Anchor(to); err == nil {
-			err = a.ReadBack(k.ctx, anchor, from, to)
-		}
-	}
-	if err != nil {
+		return k.readBackPacks(a, from, to)
+	} else if err != nil {
 		return Unseen, err
 	}
 	return Bytes, nil
 }
 
-// checkObjects makes sure that no object of some entries is gone. It passes over what was given up, if that would not keep them.
-func (k *Keeper) checkObjects(a *archive.Archive, kind Kind, from, to uint64) error {
-	if (Evidence{Kind: kind}).wouldDelete(GivenUp) {
-		return a.CheckWanted(k.ctx, from, to)
+// readBackPacks is readBack for any entries of the log.
+func (k *Keeper) readBackPacks(a *archive.Archive, from, to uint64) (Match, error) {
+	for from < to {
+		k.waiting.Store(new(time.Now()))
+		end := min(to, packEnd(from+1))
+		anchor, err := k.log.Anchor(end)
+		if err != nil {
+			return Unseen, err
+		}
+		if match, err := readBack(k.ctx, a, anchor, from, end); err != nil {
+			return match, err
+		}
+		from = end
 	}
-	return a.CheckRange(k.ctx, from, to)
-}
-
-func kindOf(thin bool) Kind {
-	if thin {
-		return Thin
-	}
-	return Full
+	return Bytes, nil
 }
 
 func packStart(index uint64) uint64 { return index - index%archive.PackSize }

@@ -20,8 +20,6 @@ type Use struct {
 	// Checked is the size up to which voters have found the archive whole. Doubted says that one misses objects.
 	Checked uint64
 	Doubted bool
-	// Watched, if known, is where the voters' logs started a moment ago. They compare what follows, so a listing of it is enough.
-	Watched *uint64
 	// GivenUpAt is the index of the last entry in which a voter told of a give-up, or zero.
 	GivenUpAt uint64
 	// Unlogged says that the place is only the node's own setting, so the log tells of no give-up there.
@@ -38,6 +36,7 @@ type Report struct {
 	Identified bool   // it had its label at the last look
 	Size       uint64 // it holds all before this index
 	Incomplete bool   // objects have vanished
+	Settled    bool   // it has been through all that a logged loss can mean, so it may take its own back
 	GivenUpTo  uint64 // the end of the last range that was given up
 	GapsSum    uint64 // changes with each give-up
 	// WholeAt is when the last round of all groups began that missed nothing.
@@ -75,7 +74,7 @@ func (k *Keeper) await() (done func()) {
 	k.waiting.Store(new(time.Now()))
 	return func() {
 		k.waiting.Store(nil)
-		report := Report{k.current, k.identified, k.archived.Load(), k.vanished != nil, 0, 0, k.round.wholeAt, k.round.foundAt}
+		report := Report{k.current, k.identified, k.archived.Load(), k.vanished != nil, k.doubts.settled(), 0, 0, k.round.wholeAt, k.round.foundAt}
 		for _, gap := range k.gaps {
 			report.GivenUpTo = max(report.GivenUpTo, gap.End)
 			report.GapsSum += gap.First + gap.End

@@ -29,7 +29,6 @@ var ErrNoSuchCopy = errors.New("the node has no such copy")
 // Holder answers for a data folder: would anything be lost with it? Only it can know, and it deletes nothing.
 type Holder struct {
 	Log     *store.Store
-	Thin    bool
 	Archive *archive.Archive
 	// NoArchive says why Archive is nil, if one is known.
 	NoArchive error
@@ -40,7 +39,7 @@ type Holder struct {
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{k.log, k.options.Thin, use.Archive, use.unopened, k.noteSpoilt}
+	return Holder{k.log, use.Archive, use.unopened, k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.
@@ -122,12 +121,17 @@ func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
 	if q.From > math.MaxInt64 { // No log is so long, and the sums below would wrap.
 		return Answer{}, ErrNoSuchCopy
 	}
-	e, end := Evidence{Purpose: Requested, Kind: kindOf(h.Thin)}, q.End
+	e, end := Evidence{Purpose: Requested}, q.End
 	if q.Quick {
 		e.Purpose = Warning
 	}
 	if q.Damaged {
 		e.Kind, end = Damaged, NoVoters
+	}
+	if unique := h.checkUnique(ctx, q); errors.Is(unique, ErrNoSuchCopy) {
+		return Answer{}, unique
+	} else if e.Unique = unique != nil; e.Unique {
+		return Answer{Verdict: Decide(e), Next: q.End, Why: unique.Error()}, nil
 	}
 	if q.From >= min(q.VotersFrom, end) {
 		e.Voters = EnoughVoters // Or there is nothing left to hold.
@@ -136,9 +140,6 @@ func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
 	to := min(end, q.VotersFrom, packStart(q.From)+packsPerCheck*archive.PackSize)
 	if q.Quick {
 		to = min(end, q.VotersFrom, groupEnd(q.From))
-	}
-	if e.Kind == Full && q.Folder == "" && q.From == h.Log.First() && q.From%archive.PackSize != 0 {
-		e.Kind, to = Remnant, min(to, packEnd(q.From))
 	}
 	if q.From < q.End {
 		to = min(to, q.End)
@@ -155,6 +156,22 @@ func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
 	return Answer{Verdict: Decide(e), Next: to, Done: to == end}, nil
 }
 
+// checkUnique looks at the whole of a copy, with the first question about it.
+func (h Holder) checkUnique(ctx context.Context, q Question) error {
+	if q.Quick || q.From > q.First || len(h.Log.Options().Genesis.Lost()) == 0 {
+		return nil
+	} else if q.Folder == "" {
+		return CheckUnique(ctx, h.Log, q.From, q.End, FromArchive(h.Archive))
+	} else if q.Damaged { // It is never released.
+		return nil
+	}
+	old, err := h.skipped(q.Copy)
+	if err != nil {
+		return err
+	}
+	return checkUniqueAside(ctx, h.Log, old.Dir, q.From, q.End, h.Archive)
+}
+
 // anchor returns trees that vouch for a copy's entries before an index, as far as any do.
 func (h Holder) anchor(q Question, to uint64) (archive.Anchor, error) {
 	if q.Folder == "" || q.Damaged {
@@ -165,12 +182,17 @@ func (h Holder) anchor(q Question, to uint64) (archive.Anchor, error) {
 		}
 		return h.Log.Anchor(to)
 	}
+	old, err := h.skipped(q.Copy)
+	return old.End, err
+}
+
+func (h Holder) skipped(held Copy) (store.Skipped, error) {
 	skipped, err := h.Log.SkippedLogs()
-	i := slices.IndexFunc(skipped, func(old store.Skipped) bool { return h.name(old.Dir) == q.Folder && old.End.Size() == q.End })
+	i := slices.IndexFunc(skipped, func(old store.Skipped) bool { return h.name(old.Dir) == held.Folder && old.End.Size() == held.End })
 	if i < 0 {
-		return archive.Anchor{}, cmp.Or(err, ErrNoSuchCopy)
+		return store.Skipped{}, cmp.Or(err, ErrNoSuchCopy)
 	}
-	return skipped[i].End, nil
+	return skipped[i], nil
 }
 
 // finding is the match of some entries, with the reason if it is below Listed.

@@ -74,7 +74,7 @@ func TestAnArchiveOfAnotherHistoryIsNoCopy(t *testing.T) {
 	wantVerdict(t, forgetfulHistory(100).keeping(t, "a", objects), 4*pack, Keep, "")
 }
 
-func TestAGiveUpReleasesOnlyWhatCannotFillTheGap(t *testing.T) {
+func TestAGiveUpReleasesNoPartOfAPack(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
@@ -84,9 +84,11 @@ func TestAGiveUpReleasesOnlyWhatCannotFillTheGap(t *testing.T) {
 	objects.lose(t, "*08192.*")
 	wantVerdict(t, s, 4*pack, Keep, "8192")
 	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, 4*pack))
-	wantVerdict(t, s, 4*pack, Delete, "")
-	objects.lose(t, "*12288.*")
-	wantVerdict(t, s, 4*pack, Keep, "12288")
+	wantVerdict(t, s, 4*pack, Keep, "8192")
+	s.SetFloor(s.Size())
+	if err := retainAll(s); s.First() != 2*pack+7 {
+		t.Fatalf("%+v; %v", s.Status(), err)
+	}
 }
 
 func TestWhatCannotBeComparedIsNeverReleased(t *testing.T) {

@@ -56,6 +56,7 @@ type Keeper struct {
 	newsAt     time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
+	doubts     doubts
 	gaps       []archive.Gap
 	round      round
 	watch      gapWatch
@@ -123,12 +124,17 @@ func (k *Keeper) retain() (more bool, err error) {
 		return false, use.unopened
 	}
 	use.Keep = use.Keep || k.standsAlone(use)
+	if !use.Keep {
+		k.doubts = doubts{}
+	}
 	k.mendSpoilt(use.Archive)
 	lacks := k.watchGaps(use)
 	if lacks { // This node can mend that.
 		k.checkedAt = k.checkedAt.Add(-longestHelpPause)
 	}
 	if use.Keep {
+		k.gatherDoubts(use)
+		defer k.noteDoubt()
 		more, err = k.keepArchive(use)
 	} else if k.helps(use, lacks) {
 		if k.current == nil {
@@ -149,7 +155,7 @@ func (k *Keeper) retain() (more bool, err error) {
 		k.noteAgreed()
 	}
 	// A node that keeps the archive goes by its own checks alone, since a voter that logged a loss may be dead.
-	e := Evidence{Purpose: Automatic, Kind: kindOf(k.options.Thin), Doubted: use.Keep && k.vanished != nil || !use.Keep && use.Doubted}
+	e := Evidence{Purpose: Automatic, Doubted: use.Keep && (k.vanished != nil || k.doubts.stand()) || !use.Keep && use.Doubted}
 	mayDrop := k.options.Retain > 0 && e.wouldDelete(Bytes) && (k.identified || !use.Keep)
 	if mayDrop {
 		moreSurplus, surplusErr := k.dropSurplus(use, e)

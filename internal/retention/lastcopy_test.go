@@ -240,17 +240,19 @@ func TestAKeeperSavesItsPartOfWhatIsGivenUpWithoutAPrune(t *testing.T) {
 	})
 }
 
-func TestAFollowerComparesOnlyWhatTheVotersDroppedAWhileAgo(t *testing.T) {
+func TestNoFollowerPrunesByRootsAlone(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)
-	for watched, drops := range map[uint64]bool{0: true, 2 * pack: false} {
+	for _, thin := range []bool{false, true} {
 		objects, _ := h.archived(t)
 		testkit.Must(t, os.Truncate(objects.objects("packs/*/*04096.[0-9a-f]*")[0], 1)) // Only its bytes show that.
-		s := h.keeping(t, "learner", readOnly{objects})
-		s.UseArchive(Use{Archive: s.options.Archive, Known: true, Checked: 5 * pack, Watched: &watched})
-		s.SetFloor(s.Size())
-		if err := retainAll(s); (s.First() > pack) != drops {
-			t.Fatalf("with the voters' logs from %d: %+v; %v", watched, s.Status(), err)
+		o := h.retaining(disk.NewMem(), readOnly{objects})
+		o.Thin = thin
+		s := open(t, o)
+		h.fill(t, s)
+		follow(s, 5*pack, false)
+		if err := retainAll(s); s.First() > pack || err == nil {
+			t.Fatalf("thin %v: %+v; %v", thin, s.Status(), err)
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package retention
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"tally/internal/storage/archive"
@@ -17,20 +20,24 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	if err != nil || limit <= first {
 		return false, err
 	}
-	if !use.Keep && !k.surplus.due(k.log.BytesBetween(first, limit) >= k.options.Retain/4) {
+	if (!use.Keep || errors.Is(k.surplus.err, errOnlyCopy)) && !k.surplus.due(k.log.BytesBetween(first, limit) >= k.options.Retain/4) {
 		return false, k.surplus.err
 	}
 	if limit, err = k.log.Prunable(limit); err != nil || limit <= first {
 		return false, err
 	}
-	e.Watched = !use.Keep && use.Watched != nil && first >= *use.Watched
 	end := k.stepEnd(first, limit, k.dropped)
-	if !use.Keep && e.wouldDelete(Roots) { // That is cheap, so one step does.
-		end = limit
-	} else if e.Kind == Full && first%archive.PackSize != 0 {
-		e.Kind, end = Remnant, packEnd(first)
+	if first%archive.PackSize != 0 {
+		end = packEnd(first)
 	}
-	if e.Archive, err = k.examine(use, e, first, end); Decide(e) != Delete {
+	unique := CheckUnique(k.ctx, k.log, first, end, FromArchive(use.Archive))
+	if e.Unique = unique != nil; e.wouldDelete(Bytes) {
+		e.Archive, err = k.examine(use, first, end)
+	}
+	if Decide(e) != Delete {
+		if err = cmp.Or(unique, err); e.Archive == GivenUp {
+			err = fmt.Errorf("%w of entries between index %d and %d, which were given up: %v", errOnlyCopy, first, end, err.Error())
+		}
 		k.surplus = listing{time.Now(), err}
 		return false, err
 	}
@@ -45,25 +52,18 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	return err == nil && end < limit, err
 }
 
-// examine compares some entries with the archive, as cheaply as may let them go.
-func (k *Keeper) examine(use Use, e Evidence, from, to uint64) (match Match, err error) {
+// examine compares some entries with the archive.
+func (k *Keeper) examine(use Use, from, to uint64) (match Match, err error) {
 	defer k.await()()
 	a := use.Archive
-	if err := k.list(use, e.Kind, from, to); err != nil {
+	compare, checkObjects := k.compareBytes, a.CheckRange
+	if k.options.Thin || from%archive.PackSize != 0 { // The archive takes only whole packs, so a gap is nothing to save again.
+		compare, checkObjects = k.readBackPacks, a.CheckWanted
+	}
+	if err := k.list(use, checkObjects, from, to); err != nil {
 		return Unseen, err
 	}
-	if e.Kind == Remnant {
-		var anchor archive.Anchor
-		if anchor, err = k.log.Anchor(to); err == nil {
-			match, err = readBack(k.ctx, a, anchor, from, to)
-		}
-	} else if e.wouldDelete(Roots) {
-		match, err = k.compareRoots(a, from, to)
-	}
-	if err == nil && !e.wouldDelete(match) {
-		match, err = k.compareBytes(a, from, to)
-	}
-	if !e.wouldDelete(match) {
+	if match, err = compare(a, from, to); err != nil {
 		return match, err
 	}
 	if err := a.Identify(k.ctx); err != nil { // The comparison may have filled a bare mount point.
@@ -73,18 +73,18 @@ func (k *Keeper) examine(use Use, e Evidence, from, to uint64) (match Match, err
 }
 
 // list comes before a comparison, so that a loss is reported, and what else went with it is saved again.
-func (k *Keeper) list(use Use, kind Kind, from, to uint64) error {
+func (k *Keeper) list(use Use, checkObjects func(ctx context.Context, from, to uint64) error, from, to uint64) error {
 	a := use.Archive
 	if use.Keep {
 		err := a.Check(k.ctx, from, k.archivedSize())
-		if err == nil && kind == Thin { // A comparison of roots would not miss a part.
-			err = k.checkObjects(a, kind, from, to)
+		if err == nil && k.options.Thin { // A full node saves a missing part as it compares.
+			err = checkObjects(k.ctx, from, to)
 		}
 		return k.noteVanished(err)
 	}
 	err := a.Identify(k.ctx)
 	if err == nil {
-		err = k.checkObjects(a, kind, from, to)
+		err = checkObjects(k.ctx, from, to)
 	}
 	if _, gone := errors.AsType[archive.VanishedError](err); gone { // This node may hold the last copy.
 		k.aloneUntil = time.Now().Add(listInterval)

@@ -18,12 +18,8 @@ type Kind uint8
 
 // The kinds.
 const (
-	// Full is every byte.
+	// Full can be read to its end.
 	Full Kind = iota
-	// Thin lacks the attachments, so the archive cannot be filled from it.
-	Thin
-	// Remnant is the end of the pack in which a live log starts. The archive takes only whole packs.
-	Remnant
 	// Damaged cannot be read to its end, so it may be of another history.
 	Damaged
 )
@@ -35,13 +31,11 @@ type Match uint8
 const (
 	// Unseen is an archive that lacks them, has others in their place, does not answer, or was not asked.
 	Unseen Match = iota
-	// GivenUp is an operator's word that the archive has lost them for good.
+	// GivenUp is an operator's word that the archive has lost them for good. That is no copy.
 	GivenUp
 	// Listed is objects with the right names.
 	Listed
-	// Roots adds that each pack's head has the node's own roots.
-	Roots
-	// Bytes adds that every byte was read and verified.
+	// Bytes adds that every byte was read from the medium and verified.
 	Bytes
 )
 
@@ -52,9 +46,9 @@ type Evidence struct {
 	Archive Match
 	// Doubted says that the archive is known to miss objects, of any range.
 	Doubted bool
-	// Watched says that two voters held the range a moment ago. They compare its bytes before they drop it.
-	Watched bool
-	// Voters is how many seated voters, other than this node, have just shown that they hold the range, with the same root.
+	// Unique says that the node has bytes of the range which the other copies do without, though their roots are the same.
+	Unique bool
+	// Voters is how many seated voters, other than this node, have just read the range from their disks, under the same root.
 	Voters int
 }
 
@@ -77,6 +71,8 @@ const (
 // Decide is the rule for every deletion of entries.
 func Decide(e Evidence) Verdict {
 	switch {
+	case e.Unique:
+		return Keep
 	case e.Purpose == Automatic && (e.Doubted || e.Kind == Damaged):
 		return Keep // Whatever went wrong may spread, and nobody is watching.
 	case !e.archived() && (e.Purpose == Automatic || e.Voters < EnoughVoters):
@@ -89,21 +85,11 @@ func Decide(e Evidence) Verdict {
 
 // archived reports whether the match is enough for the archive to count as a copy.
 func (e Evidence) archived() bool {
-	switch {
-	case e.Archive == Bytes:
-		return true
-	case e.Archive == GivenUp: // What could fill the gap must do so first.
-		return e.Kind == Thin || e.Kind == Remnant
-	case e.Archive == Unseen:
-		return false
-	case e.Purpose == Warning || e.Kind == Damaged: // Neither ends in a deletion.
-		return true
-	}
-	// A name is no copy. Hundreds of learners could not all read the bytes, so roots do where a voter reads them, or this node has none to give.
-	return e.Archive == Roots && (e.Kind == Thin || e.Watched && e.Purpose == Automatic)
+	// A name is no copy, so it does only where nothing is deleted.
+	return e.Archive == Bytes || e.Archive == Listed && (e.Purpose == Warning || e.Kind == Damaged)
 }
 
-// wouldDelete reports whether a match would be enough, so that a caller can choose the cheapest comparison.
+// wouldDelete reports whether a match would be enough.
 func (e Evidence) wouldDelete(m Match) bool {
 	e.Archive = m
 	return Decide(e) == Delete

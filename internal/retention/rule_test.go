@@ -26,22 +26,22 @@ func allEvidence() iter.Seq[Evidence] {
 // The table is the manual's: the matches that let each kind go for each purpose, where no voters stand in.
 func TestEveryInputOfTheRule(t *testing.T) {
 	t.Parallel()
-	const G, L, R, B = 1 << GivenUp, 1 << Listed, 1 << Roots, 1 << Bytes
-	enough := [...][4]int{
-		Automatic: {Full: B, Thin: G | R | B, Remnant: G | B, Damaged: 0},
-		Requested: {Full: B, Thin: G | R | B, Remnant: G | B, Damaged: L | R | B},
-		Warning:   {Full: L | R | B, Thin: G | L | R | B, Remnant: G | L | R | B, Damaged: L | R | B},
+	const L, B = 1 << Listed, 1 << Bytes
+	enough := [...][2]int{
+		Automatic: {Full: B, Damaged: 0},
+		Requested: {Full: B, Damaged: L | B},
+		Warning:   {Full: L | B, Damaged: L | B},
 	}
 	count := 0
 	for e := range allEvidence() {
 		elsewhere := enough[e.Purpose][e.Kind]&(1<<e.Archive) > 0
 		if e.Purpose == Automatic {
-			elsewhere = !e.Doubted && (elsewhere || e.Watched && e.Archive == Roots && e.Kind != Damaged)
+			elsewhere = !e.Doubted && elsewhere
 		} else if e.Voters >= 2 {
 			elsewhere = true
 		}
 		want := Keep
-		if elsewhere && e.Kind == Damaged {
+		if elsewhere = elsewhere && !e.Unique; elsewhere && e.Kind == Damaged {
 			want = SetAside
 		} else if elsewhere {
 			want = Delete
@@ -50,7 +50,7 @@ func TestEveryInputOfTheRule(t *testing.T) {
 			t.Errorf("%+v: the verdict is %d, want %d", e, Decide(e), want)
 		}
 	}
-	if count != 960 {
+	if count != 384 {
 		t.Fatalf("%d inputs were tried", count)
 	}
 }
@@ -62,13 +62,14 @@ func TestNoInputLetsALastCopyGo(t *testing.T) {
 		alone, more := e, e
 		alone.Voters, more.Voters = 0, e.Voters+1
 		for promise, broken := range map[string]bool{
-			"nothing goes without another copy":          Decide(e) != Keep && e.Archive == Unseen && e.Voters < 2,
-			"a name is no copy":                          deletes && e.Archive == Listed && e.Voters < 2,
-			"a give-up costs no copy that could fill it": deletes && e.Kind == Full && e.Archive == GivenUp && e.Voters < 2,
-			"two nodes cannot rely on each other":        e.Purpose == Automatic && Decide(e) != Decide(alone),
-			"a loss stops all pruning":                   deletes && e.Purpose == Automatic && e.Doubted,
-			"what cannot be compared stays on the disk":  deletes && e.Kind == Damaged,
-			"another voter never counts against it":      Decide(more) < Decide(e),
+			"nothing goes without another copy":         Decide(e) != Keep && e.Archive == Unseen && e.Voters < 2,
+			"a name is no copy":                         deletes && e.Archive == Listed && e.Voters < 2,
+			"equal roots are no copy of an attachment":  Decide(e) != Keep && e.Unique,
+			"a give-up is no copy":                      deletes && e.Archive == GivenUp && e.Voters < 2,
+			"two nodes cannot rely on each other":       e.Purpose == Automatic && Decide(e) != Decide(alone),
+			"a loss stops all pruning":                  deletes && e.Purpose == Automatic && e.Doubted,
+			"what cannot be compared stays on the disk": deletes && e.Kind == Damaged,
+			"another voter never counts against it":     Decide(more) < Decide(e),
 		} {
 			if broken {
 				t.Errorf("%+v breaks the promise that %s", e, promise)

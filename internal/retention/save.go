@@ -46,7 +46,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	defer k.await()()
 	from, to, limit := k.nextStep()
 	began := time.Now()
-	checkDue := began.Sub(k.checkedAt) >= k.checkPause(use)
+	checkDue := began.Sub(k.checkedAt) >= k.checkPause(use) || k.rechecks()
 	if !use.Keep && !checkDue && k.resting != nil {
 		return false, k.resting
 	}
@@ -76,6 +76,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	if k.identified && checkDue {
 		k.checkErr = k.checkInTurn()
 		k.round.count(began, k.archivedSize(), k.checkErr)
+		more = more || k.rechecks()
 	}
 	// What a check has met stands until the next, or an alarm would come and go with the steps.
 	if err, k.resting = errors.Join(err, k.checkErr), nil; !more && k.archived.Load() >= saved {

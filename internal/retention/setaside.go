@@ -58,6 +58,9 @@ func (k *Keeper) reviewSkipped(use Use, e Evidence, mayDrop bool) (more bool, er
 		if k.reviews[key] = r; !time.Now().Before(r.due) {
 			if r.err = k.reviewStep(use.Archive, old, e, mayDrop, r); r.err != nil {
 				r.err, r.due = fmt.Errorf("the entries in %s: %w", old.Dir, r.err), time.Now().Add(checkInterval)
+				if mayDrop { // Nobody knows how long this lasts, or what it does to the packs that were read before.
+					r.next = old.First
+				}
 			}
 			more = more || r.next > old.First && r.err == nil
 		}
@@ -78,7 +81,7 @@ func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, e Evidence, m
 	from, end := r.next, old.End.Size()
 	to, look := min(end, packStart(from)+archive.PackSize), func(to uint64) (Match, error) { return readBack(k.ctx, a, old.End, from, to) }
 	if !mayDrop { // It only looks for what to save, so a listing does.
-		to, look = min(end, groupEnd(from)), func(to uint64) (Match, error) { return Listed, k.checkObjects(a, e.Kind, from, to) }
+		to, look = min(end, groupEnd(from)), func(to uint64) (Match, error) { return Listed, a.CheckRange(k.ctx, from, to) }
 	}
 	match, err := look(to)
 	// The step ends before the first pack that lacks an object, or is that pack. A listing need not show that one first.
@@ -105,12 +108,16 @@ func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, e Evidence, m
 		return nil
 	}
 	r.next, r.stranded, e.Archive = old.First, r.unsaved, r.weakest
+	if Decide(e) == Delete {
+		r.stranded = checkUniqueAside(k.ctx, k.log, old.Dir, old.First, end, a)
+		e.Unique = r.stranded != nil
+	}
 	if Decide(e) != Delete {
 		r.due = time.Now().Add(max(checkInterval, reviewRest*time.Since(r.began)))
 		return nil
 	}
 	if !whole { // The first packs were seen a while ago.
-		if err := k.checkObjects(a, e.Kind, old.First, end); err != nil {
+		if err := a.CheckRange(k.ctx, old.First, end); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package retention
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -70,7 +71,7 @@ func TestALastCopyThatCannotBeSavedStaysAndHoldsUpNoOther(t *testing.T) {
 	})
 }
 
-func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
+func TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)
 	for _, keeps := range []bool{false, true} {
@@ -87,10 +88,12 @@ func TestAThinFollowerPrunesOnceWhatIsLostIsGivenUp(t *testing.T) {
 			if s.reportArchive(retainAWhile(s), 2*archiveGrace); s.First() > 3*pack || len(o.Alarms.List()) == 0 {
 				t.Fatalf("%+v; %v", s.Status(), o.Alarms.List())
 			}
-			testkit.Must(t, errors.Join(o.Archive.GiveUp(t.Context(), 3*pack, 5*pack), retainAWhile(s)))
-			if s.First() != 4*pack {
-				t.Fatalf("%+v", s.Status())
+			testkit.Must(t, o.Archive.GiveUp(t.Context(), 3*pack, 5*pack))
+			s.reportArchive(retainAWhile(s), 0)
+			if alarms := o.Alarms.List(); s.First() > 3*pack || len(alarms) != 1 || !strings.Contains(alarms[0].Detail, "only copy") {
+				t.Fatalf("%+v; %v", s.Status(), alarms)
 			}
+			wantVerdict(t, s, 5*pack, Keep, "12288")
 		})
 	}
 }

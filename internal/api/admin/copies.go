@@ -53,14 +53,50 @@ func (c Copies) CheckCopy(ctx context.Context, request *tallyv1.CheckCopyRequest
 		q.VotersFrom = request.GetVotersFrom()
 	}
 	answer, err := c().Check(ctx, q)
-	if errors.Is(err, retention.ErrNoSuchCopy) {
-		return nil, connect.NewError(connect.CodeNotFound, err.Error())
-	} else if err != nil {
-		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	if err != nil {
+		return nil, copyError(err)
 	}
 	return &tallyv1.CheckCopyResponse{
 		Verdict: tallyv1.CopyVerdict(answer.Verdict), Next: answer.Next, Done: answer.Done, Why: strings.ToValidUTF8(answer.Why, "?"), GivenUp: answer.GivenUp,
 	}, nil
+}
+
+func copyError(err error) error {
+	if errors.Is(err, retention.ErrNoSuchCopy) {
+		return connect.NewError(connect.CodeNotFound, err.Error())
+	}
+	return connect.NewError(connect.CodeUnavailable, err.Error())
+}
+
+// copySeekers are the roles with which tally release and tally restore can ask the other voters.
+const copySeekers = pki.Admin | pki.Reader | pki.Voter | pki.Learner
+
+// ReadCopy implements the retention service.
+func (c Copies) ReadCopy(ctx context.Context, request *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
+	if err := require(ctx, copySeekers); err != nil {
+		return nil, err
+	}
+	read, err := c().Read(ctx, retention.Reading{From: request.GetFrom(), To: request.GetTo(), Roots: request.GetRoots()})
+	if err != nil {
+		return nil, copyError(err)
+	}
+	response := &tallyv1.ReadCopyResponse{Next: read.Next, Damage: strings.ToValidUTF8(read.Damage, "?")}
+	for _, gap := range read.Lacks {
+		response.Lacks = append(response.Lacks, &tallyv1.ReadCopyResponse_Gap{First: gap.First, End: gap.End})
+	}
+	return response, nil
+}
+
+// GetVolume implements the retention service.
+func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*tallyv1.GetVolumeResponse, error) {
+	if err := require(ctx, copySeekers); err != nil {
+		return nil, err
+	}
+	v, err := c().Volume(ctx)
+	if err != nil {
+		return nil, copyError(err)
+	}
+	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID}, nil
 }
 
 // EncodeCopy gives a copy's message.

@@ -69,7 +69,9 @@ func (c *cluster) want(place string, size uint64, doubted bool) {
 	}
 }
 
-func whole(size uint64) retention.Report { return retention.Report{Identified: true, Size: size} }
+func whole(size uint64) retention.Report {
+	return retention.Report{Identified: true, Size: size, Settled: true}
+}
 
 func TestOneVotersDoubtOutweighsTheOthersUntilItEnds(t *testing.T) {
 	c := newCluster(t)

@@ -78,6 +78,9 @@ func (r record) changes(seat, place string, configured bool, found retention.Rep
 		was.configured = false // It can say nothing of its place, but it no longer holds the cluster to the old one.
 		return []verify.Change{r.facts.Get(verify.FactArchive, seatKeyPrefix+seat).Set(was.encode())}
 	}
+	if was.incomplete && was.place == place && place == r.place && !found.Settled { // It may have been restarted or wiped since.
+		own.incomplete = true
+	}
 	checked, _ := r.checked()
 	ahead := place == r.place && own.size > checked
 	was.size = own.size
@@ -95,7 +98,7 @@ func (r record) changes(seat, place string, configured bool, found retention.Rep
 func (r record) lapses(silentSince map[string]time.Time, found retention.Report) (changes []verify.Change) {
 	for seat, since := range silentSince {
 		f := r.findings[seat]
-		if f.incomplete && f.place == r.place && found.Identified && !found.Incomplete && found.Size >= f.size && found.WholeAt.After(since) {
+		if f.incomplete && f.place == r.place && found.Identified && found.Settled && !found.Incomplete && found.Size >= f.size && found.WholeAt.After(since) {
 			f.incomplete = false
 			changes = append(changes, r.facts.Get(verify.FactArchive, seatKeyPrefix+seat).Set(f.encode()))
 		}

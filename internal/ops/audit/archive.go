@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/base/pipeline"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )
@@ -19,6 +20,7 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
+	ctx = bucket.FromMedium(ctx)
 	packed, unlisted := a.Packed(ctx) // First, so that it is never more than one writer's step ahead of the seals.
 	r := newReplay(o)
 	err = r.readArchive(ctx, a)

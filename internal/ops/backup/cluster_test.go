@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
@@ -155,16 +155,26 @@ func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 func TestAVoterWithAnotherRootIsNoHolder(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	c.MustRun("open", "1")
-	_, err := c.Operator.AwaitHolders(c.Context(), c.Genesis.Membership, "", 1, nil)
+	_, err := c.Operator.AwaitHolders(c.Context(), c.Genesis.Membership, "", retention.Wanted{Size: 1}, testcluster.Patience)
 	testkit.Must(t, err)
 	for patience := time.Second; ; patience *= 2 { // A refusal takes all the time given, and a slow voter may not answer within it.
-		ctx, cancel := context.WithTimeout(t.Context(), patience)
-		_, err := c.Operator.AwaitHolders(ctx, c.Genesis.Membership, "", 1, &verify.Hash{1})
-		cancel()
+		_, err := c.Operator.AwaitHolders(t.Context(), c.Genesis.Membership, "", retention.Wanted{Size: 1, Root: &verify.Hash{1}}, patience)
 		if err != nil && strings.Contains(err.Error(), "another history") {
 			return
 		} else if err == nil || patience > time.Minute {
 			t.Fatalf("got %v", err)
+		}
+	}
+}
+
+func TestOneVoterBehindTwoAddressesIsOneCopy(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	c.MustRun("open", "1")
+	for answers := range 2 { // The node itself, or the other voter.
+		m := c.Genesis.Membership
+		m.Seats[2].Address = m.Seats[answers].Address
+		if first, _ := c.Operator.AwaitHolders(t.Context(), m, m.Seats[0].Identity, retention.Wanted{Size: 1}, time.Second); first != retention.NoVoters {
+			t.Errorf("%s counts for another seat", m.Seats[answers].Identity)
 		}
 	}
 }

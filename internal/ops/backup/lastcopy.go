@@ -113,14 +113,15 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 		}
 		size, root = old.Size(), rootAt(old.Store, old.Size())
 	}
-	copied := m.Size
-	if m.Thin && !store.RanThin(to.FS, to.Data) { // The roots are the same without the attachments.
-		copied = m.First
+	copied, err := to.copiedUpTo(ctx, dir, m, old)
+	if err != nil {
+		return err
 	}
-	if first, _, end := old.within(copied, retention.NoVoters); first >= end {
+	from, _, last := old.within(copied, retention.NoVoters)
+	if from >= last {
 		return nil
 	}
-	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), size, root)
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Size: size, Root: root, Open: last > size})
 	if err != nil {
 		return err
 	}
@@ -149,6 +150,9 @@ func (to Target) match(ctx context.Context, places []string, sound, end uint64, 
 	}
 	for _, place := range places {
 		a, err := to.OpenArchive(place)
+		if err == nil && a.Folder() != "" {
+			err = checkOutside(a.Folder(), to.Data)
+		}
 		if err == nil {
 			err = errors.Join(readSound(a), a.CheckRange(ctx, sound, end))
 		}

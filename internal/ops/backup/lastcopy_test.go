@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/retention"
 	"tally/internal/state"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/archivetest"
@@ -170,7 +171,7 @@ func (n *node) bringBackup(other *node) Target {
 	}
 	bring(copied)
 	to := Target{FS: n.fs, Data: data, Overwrite: true}
-	to.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) { return 0, nil }
+	to.HeldFrom = func(context.Context, verify.Membership, retention.Wanted) (uint64, error) { return 0, nil }
 	to.OpenArchive = func(place string) (*archive.Archive, error) { return archive.Open(place, n.Genesis) }
 	return to
 }
@@ -214,7 +215,8 @@ func TestAVoterIsAskedForTheRootOfADamagedLog(t *testing.T) {
 	n.grow()
 	to := n.bringBackup(other)
 	testkit.Must(t, n.fs.Remove(data+"/head"))
-	to.HeldFrom = func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+	to.HeldFrom = func(_ context.Context, _ verify.Membership, want retention.Wanted) (uint64, error) {
+		size, root := want.Size, want.Root
 		if root == nil || size != n.Tree.Size() || *root != n.Certificate().Root {
 			t.Errorf("it is asked for the root %v at size %d", root, size)
 		}
@@ -273,13 +275,29 @@ func TestAThinBackupIsNoCopyOfAFullLog(t *testing.T) {
 	to := n.bringBackup(thin)
 	alone := to
 	alone.Thin, to.Thin = true, true
-	alone.HeldFrom = func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {
+	alone.HeldFrom = func(context.Context, verify.Membership, retention.Wanted) (uint64, error) {
 		return n.Tree.Size(), nil
 	}
 	testkit.WantError(t, n.restore(alone), ErrLastCopy)
+	testkit.Must(t, logtest.Must(store.Open(store.Options{FS: n.fs, Dir: data, Genesis: n.Genesis, Thin: true})).Close())
+	testkit.WantError(t, n.restore(alone), ErrLastCopy) // It still has the attachment.
 	testkit.Must(t, n.restore(to))
 	testkit.Must(t, logtest.Must(store.Open(store.Options{FS: n.fs, Dir: data, Genesis: n.Genesis, Thin: true})).Close())
 	testkit.Must(t, n.restore(alone)) // A thin log loses nothing by it.
+}
+
+func TestABackupWithoutALostAttachmentIsNoCopyOfIt(t *testing.T) {
+	t.Parallel()
+	n, other := newNode(t), newNode(t)
+	for node, entry := range map[*node]verify.Entry{n: logtest.Entry(999), other: logtest.Entry(999).Thin()} {
+		b := node.Append(entry)
+		_, v, err := node.trust.Extend(b)
+		testkit.Must(t, errors.Join(err, node.store.Append(v, nil, [][]byte{[]byte("ok")}), node.store.Sync()))
+		node.Log = node.Successor()
+		node.Genesis.Base.Lost = verify.Lost{{First: b.First, Last: b.First}}
+	}
+	testkit.WantMessage(t, n.restore(n.bringBackup(other)), "only copy of the attachment")
+	testkit.Must(t, other.restore(Target{FS: other.fs, Data: data, Overwrite: true}))
 }
 
 // The files of a log that a snapshot has replaced stay among the new one's for a moment, or on a full disk for long.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"tally/internal/retention"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/disk/disktest"
 	"tally/internal/storage/store"
@@ -32,7 +33,8 @@ func interrupted(t *testing.T) *node {
 func TestTheSecondTryOfARestoreAsksForAllOfTheOldLog(t *testing.T) {
 	t.Parallel()
 	n, behind := interrupted(t), errors.New("the voter is behind")
-	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(_ context.Context, _ verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(_ context.Context, _ verify.Membership, want retention.Wanted) (uint64, error) {
+		size, root := want.Size, want.Root
 		if size == n.Tree.Size() && root != nil && *root == n.Certificate().Root {
 			return 0, behind
 		}
@@ -83,7 +85,7 @@ func TestAnEarlierReleasesNoteDoesNotSayThatTheOldLogIsGone(t *testing.T) {
 	t.Parallel()
 	n, behind := interrupted(t), errors.New("the voter is behind")
 	testkit.Must(t, disk.WriteFile(n.fs, filepath.Join(data, store.RestoringName), nil))
-	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, uint64, *verify.Hash) (uint64, error) {
+	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, retention.Wanted) (uint64, error) {
 		return 0, behind
 	}}), behind)
 }

@@ -13,6 +13,7 @@ import (
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/backup"
+	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/verify"
@@ -149,8 +150,8 @@ Entries that the node has and the backup lacks are deleted only once the archive
 			target.OpenArchive = func(place string) (*archive.Archive, error) { return archive.OpenVia(place, genesis, party.Dial) }
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
-				target.HeldFrom = func(ctx context.Context, m verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
-					return a.heldByVoters(ctx, party, m, size, root)
+				target.HeldFrom = func(ctx context.Context, m verify.Membership, want retention.Wanted) (uint64, error) {
+					return a.heldByVoters(ctx, party, m, want)
 				}
 			}
 			return a.restore(command, args[0], target)

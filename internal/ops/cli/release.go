@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,9 +26,9 @@ func (a *app) releaseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release NODE | --config NODE",
 		Short: "Check that a node's disk holds no last copy, before you wipe it",
-		Long: `Have a node compare its log, and all that it has set aside, with the other copies. Each entry must be held by two
-other voters, or be read back from the archive. For a seated voter, both others must be voting. Nothing is deleted,
-and a running node saves again what it cannot read there.
+		Long: `Have a node compare its log, and all that it has set aside, with the other copies. Each entry must be read back from
+the disks of two other voters, or from the archive, which must not lie on this node's disk. For a seated voter, both
+others must be voting. Nothing is deleted, and a running node saves again what it cannot read in the archive.
 
 Name a running node, or give its address. For a stopped one, run this on its host with --config.
 The exit code is 0 only if the disk may go, and 6 if some of it must be kept.`,
@@ -94,8 +95,11 @@ func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data
 	if err != nil {
 		return none, err
 	}
-	folder := retention.Holder{Log: log, Thin: settings.Thin && store.RanThin(disk.OS{}, settings.Data)}
-	noted, _ := archivist.Noted(disk.OS{}, settings.Data) // Without it, the node knows of no archive.
+	folder := retention.Holder{Log: log}
+	noted, err := archivist.Noted(disk.OS{}, settings.Data)
+	if err != nil && settings.Archive == "" {
+		return none, withExit(exitUnhealthy, fmt.Errorf(`keep the disk of %s: the archive may lie on it, and its note of the archive's place cannot be read; set "archive" in its node.json: %w`, r.Node, err))
+	}
 	if place := cmp.Or(settings.Archive, noted); place != "" {
 		folder.Archive, folder.NoArchive = archive.OpenVia(place, genesis, dial)
 	}
@@ -115,7 +119,10 @@ func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data
 
 func (a *app) printReleased(done operator.Released) error {
 	err := a.print(done, func(w io.Writer) {
-		if len(done.Keep) == 0 {
+		if len(done.Keep) == 0 && len(done.SharedWith) > 0 {
+			fmt.Fprintf(w, "The data folder of %s may go: two other voters or the archive have all that it holds now. Keep the rest of its disk, which has the archive and the data of %s.\n",
+				plain(done.Node), plain(strings.Join(done.SharedWith, " and ")))
+		} else if len(done.Keep) == 0 {
 			fmt.Fprintf(w, "The disk of %s may go: two other voters or the archive have all that it holds now.\n", plain(done.Node))
 		}
 		for _, kept := range done.Keep {

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	"tally/internal/retention"
 	"tally/verify"
 )
 
@@ -30,14 +31,12 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 		"Start this voter as it is, and restore it once both others vote. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 }
 
-// heldByVoters returns the index from which two other voters hold the log up to a size.
-func (a *app) heldByVoters(ctx context.Context, party config.Party, membership verify.Membership, size uint64, root *verify.Hash) (uint64, error) {
+// heldByVoters returns the index from which two other voters have just read some entries.
+func (a *app) heldByVoters(ctx context.Context, party config.Party, membership verify.Membership, want retention.Wanted) (uint64, error) {
 	o := connection{Party: party}.operator()
 	defer o.Close()
-	ctx, cancel := a.deadline(ctx)
-	defer cancel()
-	first, err := o.AwaitHolders(ctx, membership, party.Credentials.Identity().Name, size, root)
-	if err != nil {
+	first, err := o.AwaitHolders(ctx, membership, party.Credentials.Identity().Name, want, a.timeout)
+	if first == retention.NoVoters {
 		return 0, orUnavailable(fmt.Errorf("this node's log goes past the backup, and may hold the only copy of those entries, so nothing was changed: %w\n"+
 			"Restore it once two voters answer. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 	}

@@ -2,86 +2,147 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
-
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
+	"time"
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/frame/protoframe"
 	"tally/internal/retention"
 	"tally/verify"
 )
 
-// AwaitHolders waits until two voters, other than the node named, show that their logs have reached a size. It returns the
-// lowest index from which two hold the log, or retention.NoVoters with the error. Unless root is nil, a voter that holds
-// any of those entries must have that root at that size. It takes the role of a node or a watcher.
-func (o *Operator) AwaitHolders(ctx context.Context, membership verify.Membership, without string, size uint64, root *verify.Hash) (first uint64, _ error) {
-	seats := slices.DeleteFunc(slices.Clone(membership.Seats[:]), func(s verify.Seat) bool { return s.Identity == without })
-	first = retention.NoVoters
-	err := Await(ctx, func() error {
-		round, enough := context.WithTimeout(ctx, answerTimeout(ctx))
-		defer enough()
-		starts, failures := make([]uint64, len(seats)), make([]error, len(seats))
-		var whole atomic.Int32
-		var asking sync.WaitGroup
-		for i, seat := range seats {
-			asking.Go(func() {
-				if starts[i], failures[i] = o.heldFrom(round, seat, size, root); failures[i] != nil {
-					starts[i] = retention.NoVoters
-				} else if starts[i] == 0 && whole.Add(1) == retention.EnoughVoters {
-					enough()
+// AwaitHolders has the voters, other than the node named, read some entries from their disks. It returns the lowest index
+// from which two hold them, or retention.NoVoters. The error says why a voter does not count, so it may come with an index too.
+// patience bounds each step. It takes the role of a node, a reader or an admin.
+func (o *Operator) AwaitHolders(ctx context.Context, membership verify.Membership, without string, want retention.Wanted, patience time.Duration) (first uint64, _ error) {
+	seats := seatsWithout(membership, without)
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
+	starts, failures := make([]uint64, len(seats)), make([]error, len(seats))
+	var reached, whole atomic.Int32
+	var asking sync.WaitGroup
+	for i, seat := range seats {
+		starts[i] = retention.NoVoters
+		asking.Go(func() {
+			var held heldLog
+			failures[i] = within(ctx, patience, func(ctx context.Context) (err error) {
+				if held, err = o.heldBy(ctx, seat, without, want); err != nil && reached.Load() >= retention.EnoughVoters {
+					return finalError{err}
 				}
+				return err
 			})
-		}
-		asking.Wait()
-		slices.Sort(starts)
-		if first = starts[retention.EnoughVoters-1]; first == retention.NoVoters {
-			return errors.Join(failures...)
-		}
-		return nil
-	})
-	return first, err
+			if failures[i] != nil {
+				return
+			}
+			reached.Add(1)
+			if starts[i], failures[i] = held.soundFrom(ctx, want, patience); starts[i] <= want.From && whole.Add(1) == retention.EnoughVoters {
+				enough()
+			}
+		})
+	}
+	asking.Wait()
+	slices.Sort(starts)
+	if first = starts[retention.EnoughVoters-1]; first <= want.From {
+		return first, nil
+	}
+	return first, errors.Join(failures...)
 }
 
-func (o *Operator) heldFrom(ctx context.Context, seat verify.Seat, size uint64, root *verify.Hash) (uint64, error) {
+func seatsWithout(membership verify.Membership, name string) []verify.Seat {
+	return slices.DeleteFunc(slices.Clone(membership.Seats[:]), func(s verify.Seat) bool { return s.Identity == name })
+}
+
+// heldLog is what a voter says that it holds.
+type heldLog struct {
+	holder
+	name        string
+	first, size uint64
+}
+
+// heldBy makes sure that a seat's own voter answers, and that its log has reached the wanted one.
+func (o *Operator) heldBy(ctx context.Context, seat verify.Seat, without string, want retention.Wanted) (none heldLog, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
 	known, err := verify.NewHistory(o.genesis)
 	if err != nil {
-		return 0, err
+		return none, err
 	}
 	client := &witness{http: o.http}
 	response, err := service(client, seat.Address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
 	if err != nil {
-		return 0, explain(seat.Address, err)
+		return none, explain(seat.Address, err)
 	}
-	// Only a voter says where its log starts. It may be one that has taken this seat since the caller's log ended.
-	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 {
-		return 0, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, has lost or damaged part of its log, or runs an earlier build", client.peer.Name, seat.Address)
+	name := client.peer.Name
+	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 { // Only a voter says where its log starts.
+		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, has lost or damaged part of its log, or runs an earlier build", name, seat.Address)
 	}
-	certificate, _, err := admin.CheckTestimony(response, known)
-	if err != nil {
-		return 0, fmt.Errorf("%s: %w", client.peer.Name, err)
-	} else if certificate.Size < size {
-		return 0, fmt.Errorf("%s has %d of the %d entries", client.peer.Name, certificate.Size, size)
+	certificate, history, err := admin.CheckTestimony(response, known)
+	switch {
+	case err != nil:
+		return none, fmt.Errorf("%s: %w", name, err)
+	case name == without || !holdsSeat(history, seat, name):
+		return none, fmt.Errorf("%s answers at %s in place of %s", name, seat.Address, seat.Identity)
+	case certificate.Size < want.Size:
+		return none, fmt.Errorf("%s has %d of the %d entries", name, certificate.Size, want.Size)
 	}
-	if root != nil && response.GetFirstIndex() < size {
-		proof, err := o.logService(seat.Address).ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: size})
+	if want.Root != nil && response.GetFirstIndex() < want.Size {
+		proof, err := tallyv1connect.NewLogServiceClient(o.clientOf(name, seat.Address)).ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: want.Size})
 		if err != nil {
-			return 0, explain(seat.Address, err)
-		} else if !bytes.Equal(proof.GetOldRoot(), root[:]) {
-			return 0, fmt.Errorf("%s holds another history: its first %d entries are not this node's", client.peer.Name, size)
+			return none, explain(seat.Address, err)
+		} else if !bytes.Equal(proof.GetOldRoot(), want.Root[:]) {
+			return none, fmt.Errorf("%s holds another history: its first %d entries are not this node's", name, want.Size)
 		}
 	}
-	return response.GetFirstIndex(), nil
+	return heldLog{o.holderAt(name, seat.Address), name, response.GetFirstIndex(), certificate.Size}, nil
 }
 
-func (o *Operator) logService(address string) tallyv1connect.LogServiceClient {
-	return tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())))
+// holdsSeat reports that a node's own history ends with it in a seat: as the voter that the caller knows there, or as one that came after.
+// So no voter counts for two seats, and a retired one for none.
+func holdsSeat(history *verify.History, seat verify.Seat, name string) bool {
+	at, seated := history.Membership().SeatOf(name)
+	return seated && history.Membership().Seats[at].Name == seat.Name &&
+		slices.ContainsFunc(history.Eras(), func(era verify.Era) bool { return era.Membership.Seats[at].Identity == seat.Identity })
+}
+
+// soundFrom returns the index from which the voter has just read the wanted entries, and any damage before that.
+func (h heldLog) soundFrom(ctx context.Context, want retention.Wanted, patience time.Duration) (uint64, error) {
+	q := retention.Reading{From: max(want.From, h.first), To: want.Size}
+	if want.Open {
+		q.To = h.size
+	}
+	read, err := readAll(ctx, h, q, patience)
+	switch {
+	case err != nil:
+		return retention.NoVoters, fmt.Errorf("%s has not read its log: %w", h.name, err)
+	case len(read.Lacks) == 0:
+		return h.first, nil
+	case read.Damage != "":
+		err = fmt.Errorf("%s: %s", h.name, read.Damage)
+	}
+	return read.Lacks[len(read.Lacks)-1].End, err
+}
+
+// readAll has a holder go through the whole of a range.
+func readAll(ctx context.Context, h holder, q retention.Reading, patience time.Duration) (all retention.Read, _ error) {
+	for ; q.From < q.To; q.From = all.Next {
+		step, cancel := context.WithTimeout(ctx, patience)
+		read, err := h.Read(step, q)
+		if cancel(); err != nil {
+			return all, err
+		} else if read.Next <= q.From {
+			return all, fmt.Errorf("its answer does not go on from index %d", q.From)
+		}
+		for _, gap := range read.Lacks {
+			all.Lack(gap)
+		}
+		all.Next, all.Damage = read.Next, cmp.Or(read.Damage, all.Damage)
+	}
+	return all, nil
 }

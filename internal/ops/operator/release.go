@@ -10,27 +10,19 @@ import (
 	"strings"
 	"time"
 
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-
-	"tally/internal/api/admin"
-	"tally/internal/api/gen/tallyv1"
-	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
-	"tally/internal/net/frame/protoframe"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
 
-// errCannotAsk is a node of an earlier build, which does not say what it holds.
-var errCannotAsk = errors.New("it runs an earlier build, which cannot say what it holds")
-
 // holder is a [retention.Holder], here or behind a node's service.
 type holder interface {
 	Copies(ctx context.Context, quick bool) ([]retention.Copy, error)
 	Check(context.Context, retention.Question) (retention.Answer, error)
+	Read(context.Context, retention.Reading) (retention.Read, error)
+	Volume(context.Context) (retention.Volume, error)
 }
 
 // Release asks whether a node's disk may go.
@@ -46,17 +38,19 @@ type Release struct {
 type Released struct {
 	Node string `json:"node"`
 	Keep []Kept `json:"keep"`
+	// SharedWith names the voters that run on one disk with the node and the archive. Then only its data folder may go.
+	SharedWith []string `json:"shared_with,omitempty"`
 }
 
 // Kept is a part of a data folder that must not be deleted.
 type Kept struct {
-	Folder string `json:"folder"` // within the data folder; empty for the log itself
+	Folder string `json:"folder"` // within the data folder, or the archive's; empty for the log itself
 	// LastCopy is false if others hold its indexes, and it only cannot be compared with them.
 	LastCopy bool   `json:"last_copy"`
 	Why      string `json:"why"`
 
-	givenUp   bool
-	abandoned bool // no wait and no repair of the archive lets it go
+	givenUp bool
+	stays   bool // no wait and no repair of the archive lets it go
 }
 
 func (k Kept) Error() string { return cmp.Or(k.Folder, "its log") + " " + k.Why }
@@ -73,7 +67,7 @@ func (o *Operator) Release(ctx context.Context, r Release) (Released, error) {
 		return Released{}, err
 	}
 	r.Node = node.Name
-	done, err := o.release(ctx, r, o.holderAt(node.Address), c.seats())
+	done, err := o.release(ctx, r, o.holderAt(node.Name, node.Address), c.seats())
 	if err != nil || len(done.Keep) > 0 || node.Seat == "" {
 		return done, err
 	}
@@ -162,13 +156,11 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 	}
 	for _, held := range copies {
 		if strings.HasPrefix(held.Folder, store.AbandonedPrefix) { // No voter or archive is meant to have it.
-			done.Keep = append(done.Keep, Kept{Folder: held.Folder, LastCopy: true, abandoned: true,
+			done.Keep = append(done.Keep, Kept{Folder: held.Folder, LastCopy: true, stays: true,
 				Why: "has entries that a successor dropped, and may be the only record of them. Move it to another disk"})
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, r.Patience)
-		from, unheld := o.AwaitHolders(asking, voters, r.Node, held.End, &held.Root)
-		cancel()
+		from, unheld := o.AwaitHolders(ctx, voters, r.Node, retention.Wanted{From: held.First, Size: held.End, Root: &held.Root, Open: held.Damaged}, r.Patience)
 		kept, err := r.compare(ctx, h, retention.Question{Copy: held, From: held.First, VotersFrom: from})
 		if err != nil {
 			return done, fmt.Errorf("%s: %w", r.Node, err)
@@ -179,7 +171,23 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 			done.Keep = append(done.Keep, *kept)
 		}
 	}
+	if len(copies) == 0 {
+		return done, fmt.Errorf("%s lists no log", r.Node)
+	} else if err := o.checkVolume(ctx, r, h, seatsWithout(voters, r.Node), copies[0].First, &done); err != nil {
+		return done, fmt.Errorf("%s: %w", r.Node, err)
+	}
 	return done, nil
+}
+
+// checkDeleted makes sure that a holder no longer has a folder about which it cannot answer. It has then deleted that by the same rule.
+func (r Release) checkDeleted(ctx context.Context, h holder, q retention.Question) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	copies, err := h.Copies(ctx, q.Quick)
+	if err == nil && slices.ContainsFunc(copies, func(held retention.Copy) bool { return held.Folder == q.Folder }) {
+		return fmt.Errorf("its data folder changed while %s was compared; run this again", q.Folder)
+	}
+	return err
 }
 
 // compare puts a question to a holder until that has answered for the whole copy. It gives nil if the copy may go.
@@ -189,8 +197,8 @@ func (r Release) compare(ctx context.Context, h holder, q retention.Question) (*
 		answer, err := h.Check(step, q)
 		cancel()
 		switch {
-		case errors.Is(err, retention.ErrNoSuchCopy) && q.Folder != "": // The node has just deleted it, by the same rule.
-			return nil, nil //nolint:nilnil // Nothing is to be kept.
+		case errors.Is(err, retention.ErrNoSuchCopy) && q.Folder != "":
+			return nil, r.checkDeleted(ctx, h, q)
 		case err != nil:
 			return nil, err
 		case answer.Verdict == retention.Keep:
@@ -234,7 +242,7 @@ func (o *Operator) checkLastCopies(ctx context.Context, voters []Node) error {
 }
 
 func (o *Operator) checkQuickly(ctx context.Context, voter Node, voters []Node, q retention.Question) error {
-	h := o.holderAt(voter.Address)
+	h := o.holderAt(voter.Name, voter.Address)
 	copies, err := h.Copies(ctx, true)
 	if errors.Is(err, errCannotAsk) { // During an upgrade, another voter looks for the whole packs of its log.
 		first := voter.Status.GetStorage().GetFirstIndex() + archive.PackSize - 1
@@ -255,7 +263,7 @@ func (o *Operator) checkQuickly(ctx context.Context, voter Node, voters []Node, 
 func (o *Operator) findInArchive(ctx context.Context, voters []Node, from, to uint64) (failure error) {
 	q := retention.Question{Copy: retention.Copy{First: from, End: to}, From: from, VotersFrom: to, Quick: true}
 	for _, voter := range voters {
-		switch kept, err := (Release{Patience: answerTimeout(ctx)}).compare(ctx, o.holderAt(voter.Address), q); {
+		switch kept, err := (Release{Patience: answerTimeout(ctx)}).compare(ctx, o.holderAt(voter.Name, voter.Address), q); {
 		case kept != nil:
 			failure = *kept
 		case err == nil:
@@ -265,45 +273,4 @@ func (o *Operator) findInArchive(ctx context.Context, voters []Node, from, to ui
 		}
 	}
 	return failure
-}
-
-// remoteHolder is a running node's holder.
-type remoteHolder struct {
-	address string
-	service tallyv1connect.RetentionServiceClient
-}
-
-func (o *Operator) holderAt(address string) remoteHolder {
-	via := connecthttp.NewTransport(o.http, "https://"+address, protoframe.CheckingAnswers())
-	return remoteHolder{address, tallyv1connect.NewRetentionServiceClient(connect.NewClient(via))}
-}
-
-func (h remoteHolder) Copies(ctx context.Context, quick bool) (copies []retention.Copy, _ error) {
-	response, err := h.service.ListCopies(ctx, &tallyv1.ListCopiesRequest{Quick: quick})
-	if err != nil {
-		return nil, h.explain(err)
-	}
-	for _, held := range response.GetCopies() {
-		copies = append(copies, admin.DecodeCopy(held))
-	}
-	return copies, nil
-}
-
-func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retention.Answer, error) {
-	a, err := h.service.CheckCopy(ctx, &tallyv1.CheckCopyRequest{Copy: admin.EncodeCopy(q.Copy), From: q.From, VotersFrom: &q.VotersFrom, Quick: q.Quick})
-	if err != nil {
-		return retention.Answer{}, h.explain(err)
-	}
-	return retention.Answer{Verdict: retention.Verdict(a.GetVerdict()), Next: a.GetNext(), Done: a.GetDone(), Why: a.GetWhy(), GivenUp: a.GetGivenUp()}, nil
-}
-
-func (h remoteHolder) explain(err error) error {
-	switch connect.CodeOf(err) {
-	case connect.CodeUnimplemented:
-		return errCannotAsk
-	case connect.CodeNotFound:
-		return retention.ErrNoSuchCopy
-	default:
-		return explain(h.address, err)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
@@ -23,11 +24,11 @@ func (o *Operator) releaseOutgoing(ctx context.Context, r Replacement, v swapVie
 	}
 	var done Released
 	if unasked == nil {
-		done, unasked = o.release(ctx, Release{name, r.Patience, r.Progress}, o.holderAt(address), v.cluster.seats())
+		done, unasked = o.release(ctx, Release{name, r.Patience, r.Progress}, o.holderAt(name, address), v.cluster.seats())
 	}
 	if unasked == nil {
 		for _, kept := range done.Keep {
-			if keep = kept.Error(); kept.LastCopy && !kept.abandoned {
+			if keep = kept.Error(); kept.LastCopy && !kept.stays {
 				return "", kept
 			}
 		}
@@ -60,10 +61,12 @@ func (v swapView) outgoing() (name, address string) {
 
 // holdAll reports whether the voters' logs are enough to let go of a disk that may hold any entry.
 func (o *Operator) holdAll(ctx context.Context, r Replacement, v swapView) bool {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
-	defer cancel()
-	e := retention.Evidence{Purpose: retention.Requested}
-	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", 0, nil); first == 0 { // A failure only keeps the disk.
+	whole := slices.DeleteFunc(slices.Clone(v.cluster.Voters), func(n Node) bool { return n.Status.GetStorage().GetFirstIndex() > 0 })
+	if len(whole) < retention.EnoughVoters { // Then none need read its log.
+		return false
+	}
+	e := retention.Evidence{Purpose: retention.Requested, Unique: len(o.genesis.Lost()) > 0}
+	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", retention.Wanted{Open: true}, r.Patience); first == 0 { // A failure only keeps the disk.
 		e.Voters = retention.EnoughVoters
 	}
 	return retention.Decide(e) == retention.Delete

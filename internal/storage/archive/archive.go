@@ -12,6 +12,7 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -80,6 +81,7 @@ func (a Anchor) Size() uint64 { return a.Entries.Size() }
 // Archive is one log's archive. It is safe for concurrent use.
 type Archive struct {
 	objects   bucket.Bucket
+	folder    string
 	history   *verify.History // of the genesis alone
 	origin    verify.ClusterID
 	summaries *lru.Cache[uint64, summary]
@@ -112,8 +114,15 @@ func OpenVia(location string, genesis verify.Genesis, proxy bucket.Dial) (*Archi
 	if err != nil {
 		return nil, err
 	}
-	return New(objects, genesis)
+	a, err := New(objects, genesis)
+	if err == nil && !objects.Remote() {
+		a.folder = filepath.Join(location, a.origin.String())
+	}
+	return a, err
 }
+
+// Folder is the one that has this log's objects, or "" on a server.
+func (a *Archive) Folder() string { return a.folder }
 
 // New returns the archive in a bucket.
 func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {

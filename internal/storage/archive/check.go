@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"tally/internal/base/wire"
+	"tally/internal/storage/archive/bucket"
 )
 
 // GroupSize is the number of entries whose objects share a folder, and which one Check covers.
@@ -81,22 +82,43 @@ func (a *Archive) checkRange(ctx context.Context, from, to uint64, except ranges
 		end := min(to, from-from%GroupSize+GroupSize)
 		first, last := from/PackSize, (end+PackSize-1)/PackSize
 		names, err := a.checkGroup(ctx, first, last, except)
-		for batch := range slices.Chunk(except.without(first, last), uploads) {
-			if err != nil {
-				break
-			}
-			errs := make([]error, len(batch))
-			var reading sync.WaitGroup
-			for i, pack := range batch {
-				reading.Go(func() { errs[i] = a.checkParts(ctx, pack, names) })
-			}
-			reading.Wait()
-			err = cmp.Or(errs...)
+		if err == nil {
+			err = eachPack(except.without(first, last), func(pack uint64) error { return a.checkParts(ctx, pack, names) })
 		}
 		if err != nil {
 			return err
 		}
 		from = end
+	}
+	return nil
+}
+
+// Recheck is Check for some whole packs of one group that have been in doubt. It believes no listing, and asks for each object.
+func (a *Archive) Recheck(ctx context.Context, from, to uint64) error {
+	given, err := a.givenUp(ctx)
+	if err != nil {
+		return err
+	}
+	unwatched, err := a.unwatched(ctx, given, from/PackSize, to/PackSize)
+	if err != nil {
+		return err
+	}
+	ctx = bucket.FromMedium(ctx)
+	return eachPack(runsOf(unwatched).without(from/PackSize, to/PackSize), func(pack uint64) error { return a.checkHead(ctx, pack, nil) })
+}
+
+// eachPack checks a few packs at a time, and gives the error of the first that fails.
+func eachPack(packs []uint64, check func(pack uint64) error) error {
+	for batch := range slices.Chunk(packs, uploads) {
+		errs := make([]error, len(batch))
+		var reading sync.WaitGroup
+		for i, pack := range batch {
+			reading.Go(func() { errs[i] = check(pack) })
+		}
+		reading.Wait()
+		if err := cmp.Or(errs...); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -157,7 +157,7 @@ func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
 	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, client.Freshness{}))
 }
 
-func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
+func TestLearnersReadBackWhatTheyPruneAndEachObjectIsStoredOnce(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
 	c := testcluster.New(t, testcluster.Options{Learners: 3})
@@ -173,15 +173,15 @@ func TestLearnersOnlyListTheArchiveAndEachObjectIsStoredOnce(t *testing.T) {
 	}
 	before, all, listed, began := server.RequestsOnEntries("learner"), server.Requests("learner"), server.Listings("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
-	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent > 0 || again > 0 {
+	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent == 0 || again > 0 {
 		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
 	}
-	// A learner looks at most once for each pack, and once a minute. A look is a listing, the label before and after, and the
-	// newest head. Before it prunes a pack it also compares that pack's roots, which reads its head twice.
+	// A learner looks at most once for each pack, and once a minute. A look is a listing, the label before and after, the head in turn,
+	// the head before its step, and a listing of the give-ups. Before it prunes a pack it reads its head twice, and its part.
 	sent, listings := server.Requests("learner")-all, server.Listings("learner")-listed
 	packs := int(c.Voters[0].Status().GetVerifiedIndex() / archive.PackSize)
 	looks := packs + int(time.Since(began)/time.Minute) + 1
-	if listings > looks*len(c.Learners) || sent > (4*looks+2*packs)*len(c.Learners) {
+	if listings > 2*looks*len(c.Learners) || sent > (6*looks+3*packs)*len(c.Learners) {
 		t.Fatalf("the learners sent %d requests with %d listings, where each had cause for %d looks at %d packs", sent, listings, looks, packs)
 	}
 }

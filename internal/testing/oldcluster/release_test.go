@@ -25,14 +25,7 @@ import (
 func (c *old) mustKeep(t *testing.T, holder *testcluster.Node) {
 	t.Helper()
 	for _, command := range [][]string{{"status", "--wait", "--timeout", "3s"}, {"release", holder.Name, "--timeout", "3s"}} {
-		c.Await(func() error {
-			if out := c.Run(command...); out.Code == 0 {
-				t.Fatalf("%v says %+v", command, out)
-			} else if out.Code != 6 || !strings.Contains(out.Stdout+out.Stderr, "last copy") {
-				return fmt.Errorf("%v says %+v", command, out)
-			}
-			return nil
-		})
+		c.awaitRefusal(t, 6, "last copy", command...)
 	}
 }
 
@@ -170,16 +163,8 @@ func TestADiskIsReleasedOnlyWhileTwoOtherVotersHoldItsLog(t *testing.T) {
 	c.MustFail(6, []string{"release", a.Name, "--timeout", "3s"}, "keep the disk")
 }
 
-// Both have the same damage, as when one folder was copied from the other. So the stopped voter has the only sound copy of that entry.
-func TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog(t *testing.T) {
-	c := newOld(t, 0)
-	c.retaining = nil
-	c.start(t)
-	a := c.Voters[0]
-	c.Fill(20000, 300) // So that no read of the payment is answered from memory.
-	a.Stop()
-	c.MustRun("release", "--config", a.Dir)
-	for _, n := range c.Voters[1:] {
+func (c *old) spoilPayment(t *testing.T, nodes ...*testcluster.Node) {
+	for _, n := range nodes {
 		for _, name := range logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "log", "*.seg"))) {
 			file := logtest.Must(os.OpenFile(name, os.O_RDWR, 0))
 			for data, at := logtest.Must(io.ReadAll(file)), 0; bytes.Contains(data[at:], c.payment.Data); at++ {
@@ -189,6 +174,42 @@ func TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog(t *testing.T) {
 			testkit.Must(t, file.Close())
 		}
 	}
+}
+
+func TestAVoterWithDamageThatItHasNotFoundIsNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"release", "restore"} {
+		t.Run(how, func(t *testing.T) {
+			c := newOld(t, 0)
+			c.retaining = nil
+			a, backup := c.Voters[0], filepath.Join(t.TempDir(), "backup")
+			c.start(t)
+			c.MustRun("backup", backup, "--config", a.Dir)
+			c.payment.Data = []byte("a later payment")
+			c.MustRun("submit", string(c.payment.Data))
+			c.Fill(20000, 300) // So that no voter can mend it from its memory.
+			c.MustRun("release", c.Voters[1].Name)
+			a.Stop()
+			c.MustRun("release", "--config", a.Dir)
+			if c.spoilPayment(t, c.Voters[1:]...); how == "release" {
+				c.MustFail(6, []string{"release", "--config", a.Dir}, "last copy", "damaged")
+			} else {
+				c.MustFail(1, []string{"restore", backup, "--config", a.Dir, "--overwrite"}, "two voters do not hold")
+			}
+		})
+	}
+}
+
+// Both have the same damage, as when one folder was copied from the other. So the stopped voter has the only sound copy of that entry.
+func TestAVoterThatCannotMendAnEntryIsNoCopyOfTheLog(t *testing.T) {
+	c := newOld(t, 0)
+	c.retaining = nil
+	c.start(t)
+	a := c.Voters[0]
+	c.Fill(20000, 300) // So that no read of the payment is answered from memory.
+	a.Stop()
+	c.MustRun("release", "--config", a.Dir)
+	c.spoilPayment(t, c.Voters[1:]...)
 	for _, n := range c.Voters[1:] { // A read finds the damage sooner than the scrub.
 		if c.Run("entry", fmt.Sprint(c.receipt.Index), "--node", n.Address, "--timeout", "2s").Code == 0 {
 			t.Fatal("the entry is not damaged")

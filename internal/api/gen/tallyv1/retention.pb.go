@@ -392,6 +392,291 @@ func (x *CheckCopyResponse) GetGivenUp() bool {
 	return false
 }
 
+type ReadCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Reads the roots of the whole packs in the range, and not its entries.
+	Roots         bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCopyRequest) Reset() {
+	*x = ReadCopyRequest{}
+	mi := &file_tally_v1_retention_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCopyRequest) ProtoMessage() {}
+
+func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
+func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadCopyRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReadCopyRequest) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *ReadCopyRequest) GetRoots() bool {
+	if x != nil {
+		return x.Roots
+	}
+	return false
+}
+
+type ReadCopyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer covers the entries before this index.
+	Next uint64 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	// What the node does not hold of those, in order.
+	Lacks []*ReadCopyResponse_Gap `protobuf:"bytes,2,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	// Why, if it should hold them.
+	Damage        string `protobuf:"bytes,3,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCopyResponse) Reset() {
+	*x = ReadCopyResponse{}
+	mi := &file_tally_v1_retention_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCopyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCopyResponse) ProtoMessage() {}
+
+func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCopyResponse.ProtoReflect.Descriptor instead.
+func (*ReadCopyResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadCopyResponse) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
+}
+
+func (x *ReadCopyResponse) GetLacks() []*ReadCopyResponse_Gap {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
+func (x *ReadCopyResponse) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+type GetVolumeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVolumeRequest) Reset() {
+	*x = GetVolumeRequest{}
+	mi := &file_tally_v1_retention_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVolumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVolumeRequest) ProtoMessage() {}
+
+func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
+func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{7}
+}
+
+type GetVolumeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node knows of an archive.
+	Archived bool `protobuf:"varint,1,opt,name=archived,proto3" json:"archived,omitempty"`
+	// Where that is, unless it is on a server.
+	Folder string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	// It lies inside the data folder.
+	Within bool `protobuf:"varint,3,opt,name=within,proto3" json:"within,omitempty"`
+	// Set if it is on the data folder's file system. Nodes that share both give the same.
+	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVolumeResponse) Reset() {
+	*x = GetVolumeResponse{}
+	mi := &file_tally_v1_retention_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVolumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVolumeResponse) ProtoMessage() {}
+
+func (x *GetVolumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVolumeResponse.ProtoReflect.Descriptor instead.
+func (*GetVolumeResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GetVolumeResponse) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
+func (x *GetVolumeResponse) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *GetVolumeResponse) GetWithin() bool {
+	if x != nil {
+		return x.Within
+	}
+	return false
+}
+
+func (x *GetVolumeResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// Gap is the entries from first up to end.
+type ReadCopyResponse_Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCopyResponse_Gap) Reset() {
+	*x = ReadCopyResponse_Gap{}
+	mi := &file_tally_v1_retention_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCopyResponse_Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCopyResponse_Gap) ProtoMessage() {}
+
+func (x *ReadCopyResponse_Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCopyResponse_Gap.ProtoReflect.Descriptor instead.
+func (*ReadCopyResponse_Gap) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *ReadCopyResponse_Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ReadCopyResponse_Gap) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_tally_v1_retention_proto protoreflect.FileDescriptor
 
 const file_tally_v1_retention_proto_rawDesc = "" +
@@ -419,15 +704,34 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x19\n" +
-	"\bgiven_up\x18\x05 \x01(\bR\agivenUp*`\n" +
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\"K\n" +
+	"\x0fReadCopyRequest\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
+	"\x05roots\x18\x03 \x01(\bR\x05roots\"\xa3\x01\n" +
+	"\x10ReadCopyResponse\x12\x12\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x124\n" +
+	"\x05lacks\x18\x02 \x03(\v2\x1e.tally.v1.ReadCopyResponse.GapR\x05lacks\x12\x16\n" +
+	"\x06damage\x18\x03 \x01(\tR\x06damage\x1a-\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"\x12\n" +
+	"\x10GetVolumeRequest\"o\n" +
+	"\x11GetVolumeResponse\x12\x1a\n" +
+	"\barchived\x18\x01 \x01(\bR\barchived\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x16\n" +
+	"\x06within\x18\x03 \x01(\bR\x06within\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id*`\n" +
 	"\vCopyVerdict\x12\x1c\n" +
 	"\x18COPY_VERDICT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16COPY_VERDICT_SET_ASIDE\x10\x01\x12\x17\n" +
-	"\x13COPY_VERDICT_DELETE\x10\x022\xab\x01\n" +
+	"\x13COPY_VERDICT_DELETE\x10\x022\xbe\x02\n" +
 	"\x10RetentionService\x12L\n" +
 	"\n" +
 	"ListCopies\x12\x1b.tally.v1.ListCopiesRequest\x1a\x1c.tally.v1.ListCopiesResponse\"\x03\x90\x02\x01\x12I\n" +
-	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x02B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\tCheckCopy\x12\x1a.tally.v1.CheckCopyRequest\x1a\x1b.tally.v1.CheckCopyResponse\"\x03\x90\x02\x02\x12F\n" +
+	"\bReadCopy\x12\x19.tally.v1.ReadCopyRequest\x1a\x1a.tally.v1.ReadCopyResponse\"\x03\x90\x02\x02\x12I\n" +
+	"\tGetVolume\x12\x1a.tally.v1.GetVolumeRequest\x1a\x1b.tally.v1.GetVolumeResponse\"\x03\x90\x02\x01B Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_retention_proto_rawDescOnce sync.Once
@@ -442,28 +746,38 @@ func file_tally_v1_retention_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tally_v1_retention_proto_goTypes = []any{
-	(CopyVerdict)(0),           // 0: tally.v1.CopyVerdict
-	(*Copy)(nil),               // 1: tally.v1.Copy
-	(*ListCopiesRequest)(nil),  // 2: tally.v1.ListCopiesRequest
-	(*ListCopiesResponse)(nil), // 3: tally.v1.ListCopiesResponse
-	(*CheckCopyRequest)(nil),   // 4: tally.v1.CheckCopyRequest
-	(*CheckCopyResponse)(nil),  // 5: tally.v1.CheckCopyResponse
+	(CopyVerdict)(0),             // 0: tally.v1.CopyVerdict
+	(*Copy)(nil),                 // 1: tally.v1.Copy
+	(*ListCopiesRequest)(nil),    // 2: tally.v1.ListCopiesRequest
+	(*ListCopiesResponse)(nil),   // 3: tally.v1.ListCopiesResponse
+	(*CheckCopyRequest)(nil),     // 4: tally.v1.CheckCopyRequest
+	(*CheckCopyResponse)(nil),    // 5: tally.v1.CheckCopyResponse
+	(*ReadCopyRequest)(nil),      // 6: tally.v1.ReadCopyRequest
+	(*ReadCopyResponse)(nil),     // 7: tally.v1.ReadCopyResponse
+	(*GetVolumeRequest)(nil),     // 8: tally.v1.GetVolumeRequest
+	(*GetVolumeResponse)(nil),    // 9: tally.v1.GetVolumeResponse
+	(*ReadCopyResponse_Gap)(nil), // 10: tally.v1.ReadCopyResponse.Gap
 }
 var file_tally_v1_retention_proto_depIdxs = []int32{
-	1, // 0: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
-	1, // 1: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
-	0, // 2: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
-	2, // 3: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
-	4, // 4: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
-	3, // 5: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
-	5, // 6: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
+	1,  // 1: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
+	0,  // 2: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
+	10, // 3: tally.v1.ReadCopyResponse.lacks:type_name -> tally.v1.ReadCopyResponse.Gap
+	2,  // 4: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
+	4,  // 5: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
+	6,  // 6: tally.v1.RetentionService.ReadCopy:input_type -> tally.v1.ReadCopyRequest
+	8,  // 7: tally.v1.RetentionService.GetVolume:input_type -> tally.v1.GetVolumeRequest
+	3,  // 8: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
+	5,  // 9: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
+	7,  // 10: tally.v1.RetentionService.ReadCopy:output_type -> tally.v1.ReadCopyResponse
+	9,  // 11: tally.v1.RetentionService.GetVolume:output_type -> tally.v1.GetVolumeResponse
+	8,  // [8:12] is the sub-list for method output_type
+	4,  // [4:8] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_retention_proto_init() }
@@ -478,7 +792,7 @@ func file_tally_v1_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_retention_proto_rawDesc), len(file_tally_v1_retention_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,16 @@ type Bucket interface {
 	Remote() bool
 }
 
+type mediumKey struct{}
+
+// FromMedium is for a reader that vouches for a copy. Under the context that it returns, a folder makes
+// each object durable and reads it past this host's cache. A server is asked anew in any case.
+func FromMedium(ctx context.Context) context.Context {
+	return context.WithValue(ctx, mediumKey{}, true)
+}
+
+func fromMedium(ctx context.Context) bool { return ctx.Value(mediumKey{}) != nil }
+
 // Open returns the bucket at a folder's path, or at
 // s3://BUCKET/PREFIX?region=REGION&endpoint=URL. It contacts nothing.
 func Open(location string) (Bucket, error) { return OpenVia(location, nil) }

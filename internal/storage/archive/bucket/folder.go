@@ -116,6 +116,9 @@ func (f folder) Holds(ctx context.Context, name string, data []byte) (bool, erro
 	if err != nil || !bytes.Equal(stored, data) {
 		return false, err
 	}
+	if fromMedium(ctx) {
+		return true, nil
+	}
 	// Whoever put the file there may not have synced it, or its name, yet.
 	if err := syncPath(f.path(name)); err != nil {
 		return false, err
@@ -146,16 +149,25 @@ func (f folder) Get(ctx context.Context, name string, offset, length int64) ([]b
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	file, err := os.Open(f.path(name))
+	var fsys disk.FS = disk.OS{}
+	if fromMedium(ctx) {
+		fsys = disk.Uncached{FS: fsys}
+	}
+	file, err := disk.Open(fsys, f.path(name))
 	if err != nil {
 		return nil, f.explain(name, err)
 	}
 	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
+	if fromMedium(ctx) {
+		if err := f.syncParents(name); err != nil && !disk.IsUnsyncable(err) {
+			return nil, err
+		}
+	}
+	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, max(0, min(length, info.Size()-offset)))
+	data := make([]byte, max(0, min(length, size-offset)))
 	if n, err := file.ReadAt(data, offset); n < len(data) { // Objects are replaced, and never cut, so an early end is the file server's fault.
 		return nil, fmt.Errorf("%s gave %d of %d bytes: %w", name, n, len(data), err)
 	}

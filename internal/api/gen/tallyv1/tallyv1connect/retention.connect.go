@@ -29,6 +29,10 @@ const (
 	RetentionServiceListCopiesProcedure = "/tally.v1.RetentionService/ListCopies"
 	// RetentionServiceCheckCopyProcedure is the procedure name of the RetentionService's CheckCopy RPC.
 	RetentionServiceCheckCopyProcedure = "/tally.v1.RetentionService/CheckCopy"
+	// RetentionServiceReadCopyProcedure is the procedure name of the RetentionService's ReadCopy RPC.
+	RetentionServiceReadCopyProcedure = "/tally.v1.RetentionService/ReadCopy"
+	// RetentionServiceGetVolumeProcedure is the procedure name of the RetentionService's GetVolume RPC.
+	RetentionServiceGetVolumeProcedure = "/tally.v1.RetentionService/GetVolume"
 )
 
 var (
@@ -48,6 +52,22 @@ var (
 			IdempotencyLevel: connect.IdempotencyIdempotent,
 		}
 	})
+	retentionServiceReadCopySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_retention_proto.Services().ByName("RetentionService").Methods().ByName("ReadCopy"),
+			Procedure:        RetentionServiceReadCopyProcedure,
+			IdempotencyLevel: connect.IdempotencyIdempotent,
+		}
+	})
+	retentionServiceGetVolumeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_retention_proto.Services().ByName("RetentionService").Methods().ByName("GetVolume"),
+			Procedure:        RetentionServiceGetVolumeProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
 )
 
 // RetentionServiceClient is a client for the tally.v1.RetentionService service.
@@ -56,6 +76,10 @@ type RetentionServiceClient interface {
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
 	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
+	// ReadCopy has the node read the next part of a range from its own disk. It mends what it can.
+	ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error)
+	// GetVolume says whether the archive lies on the node's own disk.
+	GetVolume(context.Context, *tallyv1.GetVolumeRequest) (*tallyv1.GetVolumeResponse, error)
 }
 
 // NewRetentionServiceClient constructs a client for the tally.v1.RetentionService service. Multiple
@@ -70,6 +94,10 @@ type RetentionServiceHandler interface {
 	ListCopies(context.Context, *tallyv1.ListCopiesRequest) (*tallyv1.ListCopiesResponse, error)
 	// CheckCopy has the node look for the next part of one copy in its archive. It saves again what it cannot read there.
 	CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error)
+	// ReadCopy has the node read the next part of a range from its own disk. It mends what it can.
+	ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error)
+	// GetVolume says whether the archive lies on the node's own disk.
+	GetVolume(context.Context, *tallyv1.GetVolumeRequest) (*tallyv1.GetVolumeResponse, error)
 }
 
 // RegisterRetentionServiceHandler registers svc as the tally.v1.RetentionService implementation on
@@ -79,6 +107,8 @@ func RegisterRetentionServiceHandler(server *connect.Server, svc RetentionServic
 	server.Register(
 		connect.Method{Spec: retentionServiceListCopiesSpec(), Handler: adapter.listCopies},
 		connect.Method{Spec: retentionServiceCheckCopySpec(), Handler: adapter.checkCopy},
+		connect.Method{Spec: retentionServiceReadCopySpec(), Handler: adapter.readCopy},
+		connect.Method{Spec: retentionServiceGetVolumeSpec(), Handler: adapter.getVolume},
 	)
 }
 
@@ -91,6 +121,14 @@ func (UnimplementedRetentionServiceHandler) ListCopies(context.Context, *tallyv1
 
 func (UnimplementedRetentionServiceHandler) CheckCopy(context.Context, *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.CheckCopy is not implemented")
+}
+
+func (UnimplementedRetentionServiceHandler) ReadCopy(context.Context, *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.ReadCopy is not implemented")
+}
+
+func (UnimplementedRetentionServiceHandler) GetVolume(context.Context, *tallyv1.GetVolumeRequest) (*tallyv1.GetVolumeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.RetentionService.GetVolume is not implemented")
 }
 
 type retentionServiceClient struct {
@@ -108,6 +146,22 @@ func (c *retentionServiceClient) ListCopies(ctx context.Context, req *tallyv1.Li
 func (c *retentionServiceClient) CheckCopy(ctx context.Context, req *tallyv1.CheckCopyRequest) (*tallyv1.CheckCopyResponse, error) {
 	var res tallyv1.CheckCopyResponse
 	if err := c.client.CallUnary(ctx, retentionServiceCheckCopySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *retentionServiceClient) ReadCopy(ctx context.Context, req *tallyv1.ReadCopyRequest) (*tallyv1.ReadCopyResponse, error) {
+	var res tallyv1.ReadCopyResponse
+	if err := c.client.CallUnary(ctx, retentionServiceReadCopySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *retentionServiceClient) GetVolume(ctx context.Context, req *tallyv1.GetVolumeRequest) (*tallyv1.GetVolumeResponse, error) {
+	var res tallyv1.GetVolumeResponse
+	if err := c.client.CallUnary(ctx, retentionServiceGetVolumeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -133,6 +187,30 @@ func (h retentionServiceHandler) checkCopy(ctx context.Context, _ connect.Spec, 
 		return err
 	}
 	res, err := h.svc.CheckCopy(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h retentionServiceHandler) readCopy(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ReadCopyRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ReadCopy(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h retentionServiceHandler) getVolume(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.GetVolumeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetVolume(ctx, &req)
 	if err != nil {
 		return err
 	}

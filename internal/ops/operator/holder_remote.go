@@ -1,0 +1,101 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
+	"tally/internal/api/admin"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/net/frame/protoframe"
+	"tally/internal/retention"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/mark"
+)
+
+// errCannotAsk is a node of an earlier build, which does not say what it holds.
+var errCannotAsk = errors.New("it runs an earlier build, which cannot say what it holds")
+
+// onlyFrom takes no answer but that of one node, since an address may come to lead to another between two calls.
+type onlyFrom struct {
+	http *http.Client
+	name string
+}
+
+func (c onlyFrom) Do(request *http.Request) (*http.Response, error) {
+	w := witness{http: c.http}
+	response, err := w.Do(request)
+	if err == nil && w.peer.Name != c.name {
+		return nil, errors.Join(fmt.Errorf("%s answers in place of %s", w.peer.Name, c.name), response.Body.Close())
+	}
+	return response, err
+}
+
+func (o *Operator) clientOf(name, address string) *connect.Client {
+	return connect.NewClient(connecthttp.NewTransport(onlyFrom{o.http, name}, "https://"+address, protoframe.CheckingAnswers()))
+}
+
+// remoteHolder is a running node's holder.
+type remoteHolder struct {
+	address string
+	service tallyv1connect.RetentionServiceClient
+}
+
+func (o *Operator) holderAt(name, address string) remoteHolder {
+	return remoteHolder{address, tallyv1connect.NewRetentionServiceClient(o.clientOf(name, address))}
+}
+
+func (h remoteHolder) Copies(ctx context.Context, quick bool) (copies []retention.Copy, _ error) {
+	response, err := h.service.ListCopies(ctx, &tallyv1.ListCopiesRequest{Quick: quick})
+	if err != nil {
+		return nil, h.explain(err)
+	}
+	for _, held := range response.GetCopies() {
+		copies = append(copies, admin.DecodeCopy(held))
+	}
+	return copies, nil
+}
+
+func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retention.Answer, error) {
+	a, err := h.service.CheckCopy(ctx, &tallyv1.CheckCopyRequest{Copy: admin.EncodeCopy(q.Copy), From: q.From, VotersFrom: &q.VotersFrom, Quick: q.Quick})
+	if err != nil {
+		return retention.Answer{}, h.explain(err)
+	}
+	return retention.Answer{Verdict: retention.Verdict(a.GetVerdict()), Next: a.GetNext(), Done: a.GetDone(), Why: a.GetWhy(), GivenUp: a.GetGivenUp()}, nil
+}
+
+func (h remoteHolder) Read(ctx context.Context, q retention.Reading) (retention.Read, error) {
+	a, err := h.service.ReadCopy(ctx, &tallyv1.ReadCopyRequest{From: q.From, To: q.To, Roots: q.Roots})
+	if err != nil {
+		return retention.Read{}, h.explain(err)
+	}
+	read := retention.Read{Next: a.GetNext(), Damage: a.GetDamage()}
+	for _, gap := range a.GetLacks() {
+		read.Lack(archive.Gap{First: gap.GetFirst(), End: gap.GetEnd()})
+	}
+	return read, nil
+}
+
+func (h remoteHolder) Volume(ctx context.Context) (retention.Volume, error) {
+	a, err := h.service.GetVolume(ctx, &tallyv1.GetVolumeRequest{})
+	if err != nil {
+		return retention.Volume{}, h.explain(err)
+	}
+	return retention.Volume{Archived: a.GetArchived(), Folder: a.GetFolder(), Nearness: mark.Nearness{Within: a.GetWithin(), ID: a.GetId()}}, nil
+}
+
+func (h remoteHolder) explain(err error) error {
+	switch connect.CodeOf(err) {
+	case connect.CodeUnimplemented:
+		return errCannotAsk
+	case connect.CodeNotFound:
+		return retention.ErrNoSuchCopy
+	default:
+		return explain(h.address, err)
+	}
+}

@@ -1,0 +1,80 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/internal/retention"
+	"tally/internal/storage/archive"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+// What a node has pruned depends on its disk too, if the archive lies there, or the last roots that prove the archive's packs.
+
+func (r Release) volume(ctx context.Context, h holder) (retention.Volume, error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	return h.Volume(ctx)
+}
+
+// checkVolume adds those to an answer. first is where the node's log starts.
+func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others []verify.Seat, first uint64, done *Released) error {
+	own, err := r.volume(ctx, h)
+	if errors.Is(err, errCannotAsk) && len(done.Keep) == 0 {
+		return fmt.Errorf("%w; upgrade it, or stop it and run tally release --config on its host", err)
+	} else if err != nil {
+		done.Keep = append(done.Keep, Kept{stays: true, Why: "may lie on one disk with the archive, since it cannot tell where that is: " + err.Error()})
+		return nil
+	}
+	for _, seat := range others {
+		if own.ID == "" {
+			break
+		} else if theirs, err := r.volume(ctx, o.holderAt(seat.Identity, seat.Address)); err == nil && theirs.ID == own.ID {
+			done.SharedWith = append(done.SharedWith, seat.Identity)
+		}
+	}
+	// A disk on which another voter runs cannot go in any case, so there the question is about the data folder.
+	if own.Within || own.ID != "" && len(done.SharedWith) == 0 {
+		done.Keep = append(done.Keep, Kept{Folder: own.Folder, LastCopy: true, stays: true,
+			Why: "is the archive, and would go with this disk. Copy it to another, and change the setting on each node"})
+	}
+	if own.Archived && len(done.Keep) == 0 {
+		if err := o.checkRoots(ctx, r, h, others, first-first%archive.PackSize); err != nil {
+			done.Keep = append(done.Keep, Kept{Folder: store.RootsDir, LastCopy: true, stays: true,
+				Why: "may have the last copy of roots that prove the archive's packs, since two other voters do not show them: " + err.Error()})
+		}
+	}
+	return nil
+}
+
+// checkRoots fails unless enough voters have the root of each pack before an index that a holder has. A new voter takes a moment to copy them.
+func (o *Operator) checkRoots(ctx context.Context, r Release, h holder, others []verify.Seat, end uint64) error {
+	q := retention.Reading{To: end, Roots: true}
+	own, err := readAll(ctx, h, q, r.Patience)
+	holdsSome := func(of archive.Gap) bool {
+		return !slices.ContainsFunc(own.Lacks, func(gap archive.Gap) bool { return gap.First <= of.First && of.End <= gap.End })
+	}
+	if err != nil || end == 0 || !holdsSome(archive.Gap{End: end}) {
+		return err
+	}
+	e, lacking := retention.Evidence{Purpose: retention.Requested}, slices.Clone(others)
+	return within(ctx, r.Patience, func(context.Context) (failures error) { // Each step of a reading has its own patience.
+		lacking = slices.DeleteFunc(lacking, func(seat verify.Seat) bool {
+			theirs, err := readAll(ctx, o.holderAt(seat.Identity, seat.Address), q, r.Patience)
+			if at := slices.IndexFunc(theirs.Lacks, holdsSome); err == nil && at >= 0 {
+				err = fmt.Errorf("it lacks those from index %d up to %d", theirs.Lacks[at].First, theirs.Lacks[at].End)
+			}
+			if err != nil {
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", seat.Identity, err))
+			}
+			return err == nil
+		})
+		if e.Voters = len(others) - len(lacking); retention.Decide(e) == retention.Delete {
+			return nil
+		}
+		return failures
+	})
+}

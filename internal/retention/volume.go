@@ -1,0 +1,43 @@
+package retention
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"golang.org/x/sync/singleflight"
+
+	"tally/internal/storage/mark"
+)
+
+// Volume says whether the archive would go with a node's disk. It is then no other copy, of the node's entries or of any that were pruned.
+type Volume struct {
+	// Archived says that the node knows of an archive, and Folder where that is, unless it is on a server.
+	Archived bool
+	Folder   string
+	mark.Nearness
+}
+
+// locating lets a network folder whose server is gone keep only one thread, since no context ends a system call.
+var locating singleflight.Group
+
+// Volume describes the disk of the data folder.
+func (h Holder) Volume(ctx context.Context) (Volume, error) {
+	if h.Archive == nil || h.Archive.Folder() == "" {
+		return Volume{Archived: h.Archive != nil || h.NoArchive != nil}, nil
+	}
+	folder, data := h.Archive.Folder(), h.Log.Options().Dir
+	v := Volume{Archived: true, Folder: filepath.Dir(folder)}
+	select {
+	case found := <-locating.DoChan(folder+"\x00"+data, func() (any, error) { return mark.Locate(folder, data) }):
+		if errors.Is(found.Err, fs.ErrNotExist) { // Such as a bare mount point.
+			return v, nil
+		}
+		v.Nearness = found.Val.(mark.Nearness)
+		return v, found.Err
+	case <-ctx.Done():
+		return v, fmt.Errorf("%s does not answer", v.Folder)
+	}
+}
