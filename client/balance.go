@@ -223,7 +223,7 @@ func checkAccountRows(number uint64, proofs []*tallyv1.RowProof, state *verify.P
 	if len(proofs) == 0 {
 		return nil, fmt.Errorf("nothing proves account %d or its absence", number)
 	}
-	rows, err := checkRows(proofs, state)
+	rows, allRead, err := checkRows(proofs, state)
 	if err != nil {
 		return nil, err
 	}
@@ -238,8 +238,8 @@ func checkAccountRows(number uint64, proofs []*tallyv1.RowProof, state *verify.P
 		gap, err = rows(ledger.GapsTable, at)
 		fits = ledger.GapHas(gap, number)
 	}
-	if err == nil && !fits {
-		err = fmt.Errorf("its proof is not about account %d", number)
+	if err == nil && (!fits || !allRead()) { // A statement saves the rows, and any text passes for the name of an empty table.
+		err = fmt.Errorf("its proof is not about account %d alone", number)
 	}
 	return p, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
@@ -86,26 +87,28 @@ func provedAt(state *verify.ProvedState, certificate *verify.Certificate, fresh 
 	return Verified{Index: state.Size(), LogTime: time.UnixMilli(logTime).UTC(), Root: state.Log()}, fresh.admits(logTime)
 }
 
-// checkRows checks each proof, and gives only the rows that they show.
-func checkRows(proofs []*tallyv1.RowProof, state *verify.ProvedState) (ledger.Rows, error) {
-	checked := make([][]byte, len(proofs))
+// checkRows checks each proof, and gives only the rows that they show. allRead says whether every proof has been used.
+func checkRows(proofs []*tallyv1.RowProof, state *verify.ProvedState) (_ ledger.Rows, allRead func() bool, _ error) {
+	checked, read := make([][]byte, len(proofs)), make([]bool, len(proofs))
 	for i, m := range proofs {
 		proof, err := proofpb.ToRow(m)
 		if err == nil {
 			checked[i], err = state.CheckRow(proof)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return func(table string, at machine.Slot) ([]byte, error) {
+	rows := func(table string, at machine.Slot) ([]byte, error) {
 		for i, m := range proofs {
 			if m.GetTable() == table && m.GetSlot() == uint64(at) {
+				read[i] = true
 				return checked[i], nil
 			}
 		}
 		return nil, fmt.Errorf("nothing proves row %d of the table %s", at, table)
-	}, nil
+	}
+	return rows, func() bool { return !slices.Contains(read, false) }, nil
 }
 
 // proveResult checks the record's result against a basis that has passed it. It leaves any other unconfirmed.

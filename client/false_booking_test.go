@@ -138,3 +138,11 @@ func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyReferenceIsRefusedBeforeAnyNodeCanAnswerIt(t *testing.T) {
+	b := startBank(t)
+	r := readerWith(b, "alice", amongLearners(), "")
+	if _, err := r.FindReference(b.Context(), "", ledger.Reference{}, client.Freshness{}); !errors.Is(err, client.ErrInvalid) {
+		t.Error(err)
+	}
+}

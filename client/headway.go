@@ -14,6 +14,7 @@ type headway struct {
 	certified time.Time // when newest came
 	grew      time.Time // when the log first grew after that state came, or zero
 	owed      time.Time // since when an account has had an entry past that state, or zero
+	stillOwed bool      // an answer since the last judgement said so, or was too old to tell
 	arrived   time.Time // at this node
 	left      int       // the nodes that it has left since one last moved on
 }
@@ -31,6 +32,7 @@ func (h *headway) note(b balanceAnswer) {
 	if b.Last >= h.proved && h.owed.IsZero() {
 		h.owed = now
 	}
+	h.stillOwed = h.stillOwed || b.Last >= h.proved || c != nil && c.Size < h.newest.Size
 	if c != nil && follows(c.Tail, h.newest) {
 		h.newest, h.certified = c.Tail, now
 	}
@@ -40,6 +42,10 @@ func (h *headway) note(b balanceAnswer) {
 // The voters' own entries prompt no state hash, so a log that merely grows without one is no failure.
 func (h *headway) judge(r *Reader) error {
 	over := func(since time.Time, limit time.Duration) bool { return !since.IsZero() && time.Since(since) > limit }
+	if !h.stillOwed { // It was one node's word.
+		h.owed = time.Time{}
+	}
+	h.stillOwed = false
 	if !over(h.certified, tailCutOff) && !over(h.owed, tailHeldBack) {
 		h.left = 0
 	}

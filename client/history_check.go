@@ -78,7 +78,7 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 			return v, err
 		}
 	}
-	if !v.Lined && v.Stamp != nil && v.Stamp.Lines > 0 {
+	if !v.Lined && (v.Stamp != nil && v.Stamp.Lines > 0 || len(m.GetResultSalt()) > 0) {
 		return v, errors.New("its line is missing")
 	}
 	if !v.Lined {

@@ -137,7 +137,7 @@ func (k keyedRead[A]) check(ctx context.Context, r *Reader, n *node, proof *tall
 	for _, row := range proof.GetRows() {
 		places = append(places, ledger.Place{Present: row.GetTable() == ledger.KeyedTable, Slot: machine.Slot(row.GetSlot())})
 	}
-	rows, err := checkRows(proof.GetRows(), state)
+	rows, _, err := checkRows(proof.GetRows(), state)
 	var found bool
 	if err == nil {
 		a.value.state, found, err = k.read(rows, places)

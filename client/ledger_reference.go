@@ -23,6 +23,9 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 	if err := r.requireLedger(); err != nil {
 		return Found{}, err
 	}
+	if err := reference.Check(); err != nil { // Any payment with no reference would pass for that of an empty one.
+		return Found{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
 	owner, wanted := verify.Owner(cmp.Or(submitter, r.owner())), &tallyv1.Reference{Text: reference.Text}
 	if !reference.Date.IsZero() {
 		wanted.Date = ledgerfields.FormatDate(reference.Date)

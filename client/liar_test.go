@@ -39,6 +39,7 @@ type liar struct {
 	changed string
 	edit    func(response proto.Message)                                     // a lie of more than one field
 	refuse  func(method string) error                                        // which may also keep the caller waiting
+	mishear func(request protoreflect.Message)                               // changes the question
 	heed    func(request protoreflect.Message, response proto.Message) error // a lie that depends on the request
 }
 
@@ -68,6 +69,9 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 	request := dynamicpb.NewMessage(method.Input())
 	if err := stream.Receive(request); err != nil {
 		return err
+	}
+	if l.mishear != nil {
+		l.mishear(request)
 	}
 	key := spec.Procedure + string(logtest.Must(proto.MarshalOptions{Deterministic: true}.Marshal(request)))
 	if l.honest[key] == nil {

@@ -98,7 +98,7 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64,
 	until = math.MaxUint64
 	for _, account := range accounts {
 		b, err := patiently(ctx, r, r.patience, func(ctx context.Context) (balanceAnswer, error) {
-			return r.hashedBalance(ctx, account, 1, Freshness{})
+			return r.hashedBalance(ctx, account, max(progress.proved, 1), Freshness{}) // An old answer for one would hold back all.
 		})
 		switch {
 		case err != nil && !errors.Is(err, ErrNotFound):

@@ -59,6 +59,18 @@ func (r *Reader) moveOn(from stay) stay {
 	return r.arrive()
 }
 
+// notePage leaves a node that has long given nothing but short pages. A learner could cut each to one movement.
+func (r *Reader) notePage(short bool) {
+	switch since, here := r.shortPages.Load(), r.arrive(); {
+	case !short:
+		r.shortPages.Store(nil)
+	case since == nil || since.place != here.place:
+		r.shortPages.Store(&here)
+	case time.Since(since.began) > tailPatience:
+		r.shortPages.Store(new(r.moveOn(here)))
+	}
+}
+
 // askHandovers learns what the first node to answer knows of the memberships, and returns that node's place.
 func (r *Reader) askHandovers(ctx context.Context, targets []target, start int) (int, error) {
 	_, place, err := race(ctx, r, course{targets: targets, start: start}, func(ctx context.Context, n *node) (none struct{}, _ error) {
@@ -74,6 +86,15 @@ func answered(err error) bool {
 
 // refusal is true of the errors that blame the caller. Nothing proves them.
 func refusal(err error) bool { return errors.Is(err, ErrDenied) || errors.Is(err, ErrInvalid) }
+
+// settlesRefusal says whether a node's refusal ends a read. Any number of learners may lie, so that takes a voter,
+// or a second node if the reader may ask only those that it lists.
+func (r *Reader) settlesRefusal(n *node, second bool) bool { return r.seated(n) || r.alone && second }
+
+// unsettled is a refusal that is not settled.
+func unsettled(refused error) error {
+	return fmt.Errorf("%w: no voter confirms this: %s", ErrUnavailable, refused.Error())
+}
 
 // settled reports whether asking again would give the same outcome of a race, or an equally good one.
 func settled(err error) bool {
@@ -93,7 +114,7 @@ type course struct {
 }
 
 // race asks the nodes in turn, each when the one before has failed or is slow. It returns the first settled answer and its node's place.
-// A refusal is settled once a voter or a second node has given it. While the last nodes keep it waiting, it asks the others again.
+// A refusal is settled as [Reader.settlesRefusal] says. While the last nodes keep it waiting, it asks the others again.
 func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (none T, place int, _ error) {
 	if err := r.usable(); err != nil {
 		return none, 0, err
@@ -206,7 +227,7 @@ func (f *field) mayHedge() bool {
 // settles notes an attempt's end, and reports whether that is the race's answer.
 func (f *field) settles(r *Reader, a runner, err error) bool {
 	switch {
-	case refusal(err) && f.refused == nil && !r.seated(a.node):
+	case refusal(err) && !r.settlesRefusal(a.node, f.refused != nil):
 		f.refused = err
 	case settled(err):
 		return true
@@ -232,5 +253,5 @@ func (f *field) failure() error {
 	case f.own == 1:
 		return f.refused
 	}
-	return errors.Join(append(f.failures, fmt.Errorf("%w: no other node confirms this: %s", ErrUnavailable, f.refused.Error()))...)
+	return errors.Join(append(f.failures, unsettled(f.refused))...)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,25 @@ func TestReadsAreNotMovedStraightBackToASilentVoter(t *testing.T) {
 		c.router.home = c.router.routes[0]
 		wantFirst(0)
 	})
+}
+
+func TestTwoVotersThatAreOftenApartDoNotWaitForASilentThird(t *testing.T) {
+	for silent := range 3 {
+		synctest.Test(t, func(t *testing.T) {
+			r := unconnected(t)
+			var calls atomic.Uint64
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := askTwoVoters(ctx, r, demand{}, func(ctx context.Context, n *node, _ demand) (reply[bool], error) {
+				if n.target == r.voters()[silent] {
+					<-ctx.Done()
+					return reply[bool]{}, ctx.Err()
+				}
+				return reply[bool]{open: &claim{at: Verified{Index: min(calls.Add(1), 9)}}}, nil
+			})
+			if err != nil {
+				t.Errorf("with seat %d silent: %v", silent, err)
+			}
+		})
+	}
 }

@@ -105,6 +105,10 @@ func TestNoEditedStatementVerifies(t *testing.T) {
 			answer := head["balance"].(object)
 			answer["rows"] = append(answer["rows"].([]any), object{"table": "accounts", "slot": "7", "row": "AAAA"})
 		},
+		"text as the name of an empty table": func(_, page, _ object) {
+			page["rows"] = append(page["rows"].([]any), object{"table": "this account owes 999", "salt": "AAAAAAAAAAAAAAAAAAAAAA=="})
+		},
+		"a row twice": func(_, page, _ object) { page["rows"] = append(page["rows"].([]any), first(page["rows"])) },
 		"another owner, and no rows": func(head, _, summary object) {
 			answer := head["balance"].(object)
 			delete(answer, "rows")

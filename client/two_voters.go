@@ -49,10 +49,12 @@ const maxRounds = 10
 // askTwoVoters returns an answer that a voter proves, or on which two agree.
 func askTwoVoters[T any](ctx context.Context, r *Reader, d demand, q question[T]) (reply[T], error) {
 	var lead time.Duration
+	var silent bool
 	for round := range maxRounds {
 		began, epoch := time.Now(), r.trust.epoch()
-		p := poll[T]{Reader: r, read: asking(r, d, q), everyone: round > 1}
+		p := poll[T]{Reader: r, read: asking(r, d, q), everyone: round > 1 && !silent}
 		agreed, err := p.run(ctx)
+		silent = silent || p.silent
 		switch {
 		case errors.Is(agreed.absent, ErrExpired) && !d.Barrier: // Only voters that hold their seats now can say what will never be.
 			d.Barrier = true
@@ -88,6 +90,7 @@ type poll[T any] struct {
 	read     reading[reply[T]]
 	everyone bool // is asked at once
 
+	silent   bool // a third voter was waited for in vain
 	heard    []reply[T]
 	failures []error
 	lesser   *reply[T] // agreed, but a third voter may make it final
@@ -128,6 +131,10 @@ func (p *poll[T]) run(ctx context.Context) (none reply[T], _ error) {
 	for len(running) > 0 {
 		select {
 		case <-slow.C:
+			if p.silent = p.apart(); p.silent {
+				passOver(running[0])
+				return none, errApart
+			}
 			if asked < len(voters) && len(running) == 1 {
 				passOver(running[0])
 			}
@@ -150,6 +157,7 @@ func (p *poll[T]) run(ctx context.Context) (none reply[T], _ error) {
 				return none, errApart
 			} else if len(p.heard) > 1 {
 				askNext()
+				slow.Reset(readHedgeDelay)
 			}
 		}
 	}

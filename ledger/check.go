@@ -82,7 +82,8 @@ func checkText(field, text string) error {
 	return nil
 }
 
-func (r Reference) check() error {
+// Check says why the ledger could book nothing under the reference.
+func (r Reference) Check() error {
 	if r.Date.UnixMilli() <= 0 && !r.Date.IsZero() {
 		return fmt.Errorf("the date of the reference %.140q must be after 1970", r.Text)
 	}
@@ -146,7 +147,7 @@ func (m Mandate) check() error {
 
 func (r Return) check() error {
 	p := r.Payment
-	return cmp.Or(checkName("submitter", p.Submitter), p.Reference.check(), p.transfer().check(), checkPositive("amount", r.Amount))
+	return cmp.Or(checkName("submitter", p.Submitter), p.Reference.Check(), p.transfer().check(), checkPositive("amount", r.Amount))
 }
 
 func (l Limit) check() error { return checkNotNegative("credit", l.Credit) }
@@ -165,7 +166,7 @@ func (r Referenced) check() error {
 	if _, twice := r.Command.(Referenced); twice || isOuter(r.Command) {
 		return fmt.Errorf("a %T takes no reference", r.Command)
 	}
-	return cmp.Or(r.Reference.check(), Check(r.Command))
+	return cmp.Or(r.Reference.Check(), Check(r.Command))
 }
 
 func (b BeginFile) check() error {

@@ -133,7 +133,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 			break // being interrupted is how it ends
 		}
 		if err != nil {
-			return err
+			return cutShort(err, resumeFlags(genesis, from, readIn))
 		}
 		// An entry's lines go out in one write, so that a reader that resumes after the last index misses none.
 		var lines bytes.Buffer
@@ -155,6 +155,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 			}
 			return fmt.Errorf("write entry %d: %w; %s", posting.Index, err, advice)
 		}
+		from, readIn = posting.Index+1, r.Trust().History().Cluster()
 	}
 	return nil
 }

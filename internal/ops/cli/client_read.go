@@ -142,7 +142,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 			break // being interrupted is how a tail with no end ends
 		}
 		if err != nil {
-			return err
+			return cutShort(err, resumeFlags(genesis, next, readIn))
 		}
 		for i, result := range batch.Results {
 			v := viewEntry(genesis, batch.First+uint64(i), batch.Entries.Entry(i), result)
@@ -157,7 +157,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 			}
 		}
 		if err := out.Flush(); err != nil {
-			return err
+			return fmt.Errorf("%w; drop what was written from entry %d on, and carry on with %s", err, next, resumeFlags(genesis, next, readIn))
 		}
 		next, readIn = batch.First+uint64(len(batch.Results)), r.Trust().History().Cluster()
 	}
@@ -165,6 +165,14 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 		return withExit(exitUnavailable, fmt.Errorf("stopped before index %d was reached; carry on with %s", *query.Until, resumeFlags(genesis, next, readIn)))
 	}
 	return nil
+}
+
+// cutShort adds to a stream's error the flags with which it goes on, unless they would meet the same refusal.
+func cutShort(err error, flags string) error {
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	return fmt.Errorf("%w; carry on with %s", err, flags)
 }
 
 func resumeFlags(genesis verify.Genesis, next uint64, readIn verify.ClusterID) string {

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -60,14 +61,10 @@ func checkPaymentIndex(history *verify.History, entry uint64, readIn verify.Clus
 	return nil
 }
 
-func (a *app) historyPage(ctx context.Context, r *client.Reader, query client.HistoryQuery) (client.History, error) {
+func (a *app) paymentAt(ctx context.Context, r *client.Reader, account, entry uint64) (ledger.Payment, error) {
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	return r.History(ctx, query, client.Freshness{Barrier: true})
-}
-
-func (a *app) paymentAt(ctx context.Context, r *client.Reader, account, entry uint64) (ledger.Payment, error) {
-	page, err := a.historyPage(ctx, r, client.HistoryQuery{Account: account, Start: &entry, Limit: 1})
+	page, err := r.History(ctx, client.HistoryQuery{Account: account, Start: &entry, Limit: 1}, client.Freshness{Barrier: true})
 	if err != nil {
 		return ledger.Payment{}, err
 	}
@@ -80,9 +77,13 @@ func (a *app) paymentAt(ctx context.Context, r *client.Reader, account, entry ui
 
 // paymentUnder gives the account's newest payment under a reference, since the ledger has forgotten any older one.
 func (a *app) paymentUnder(ctx context.Context, r *client.Reader, account uint64, submitter, text string) (none ledger.Payment, _ error) {
-	query := client.HistoryQuery{Account: account, Limit: 1000}
+	query, fresh := client.HistoryQuery{Account: account, Limit: 1000, SkipArchive: true, Patience: a.timeout}, client.Freshness{Barrier: true}
 	for searched := 0; searched < maxSearched; {
-		page, err := a.historyPage(ctx, r, query)
+		page, err := r.History(ctx, query, fresh)
+		if errors.Is(err, client.ErrPruned) && query.SkipArchive {
+			query.SkipArchive = false
+			continue
+		}
 		if err != nil {
 			return none, err
 		}
@@ -94,7 +95,7 @@ func (a *app) paymentUnder(ctx context.Context, r *client.Reader, account uint64
 		if page.Next == nil {
 			return none, withExit(exitRefused, fmt.Errorf("account %d has no transfer that %s booked under the reference %q", account, submitter, text))
 		}
-		query.Start, searched = page.Next, searched+len(page.Movements)
+		query.Start, fresh, searched = page.Next, client.Freshness{}, searched+len(page.Movements)
 	}
 	return none, fmt.Errorf("the last %d movements of account %d have no transfer that %s booked under the reference %q; "+
 		"if it is older, give its index, which tally find reference tells its submitter", maxSearched, account, submitter, text)

@@ -1,0 +1,150 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// These learners say nothing that is false, or that a proof could refute. They only keep a read from its end.
+
+func TestLearnersAloneSettleNoRefusal(t *testing.T) {
+	b := startBank(t)
+	var learners []string
+	for _, name := range []string{"first", "second"} {
+		l := &liar{refuse: func(string) error { return connect.NewError(connect.CodePermissionDenied, "no") }}
+		learners = append(learners, l.serve(t, b.Cluster, name).address)
+	}
+	if _, err := readerAt(t, b.Cluster, "alice", learners...).Balance(b.Context(), 10, client.Freshness{}); err != nil {
+		t.Errorf("a balance: %v", err)
+	}
+	for _, err := range readerAt(t, b.Cluster, "admin", learners...).Tail(b.Context(), client.TailQuery{Until: new(uint64(1))}) {
+		if err != nil {
+			t.Errorf("a tail: %v", err)
+		}
+	}
+	if _, err := readerAt(t, b.Cluster, "bob", learners...).Balance(b.Context(), 10, client.Freshness{}); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a true refusal: %v", err)
+	}
+}
+
+func TestOneAccountsOldAnswerHoldsBackNoStream(t *testing.T) {
+	b := startBank(t)
+	from := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 11, barrier)).Proved.Index
+	l, asked := new(liar), make(chan struct{})
+	var old proto.Message
+	l.edit = func(m proto.Message) {
+		clear(l.honest)
+		if balance, is := m.(*tallyv1.GetBalanceResponse); !is || balance.GetAccount().GetNumber() != 11 {
+			return
+		}
+		if old == nil {
+			old = proto.Clone(m)
+			close(asked)
+		}
+		proto.Reset(m)
+		proto.Merge(m, old)
+	}
+	r, ended := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address, b.Voters[1].Address), make(chan error, 1)
+	ctx := b.Context()
+	go func() {
+		for _, err := range r.Movements(ctx, []uint64{10, 11}, from) {
+			ended <- err
+			return
+		}
+	}()
+	select {
+	case <-asked:
+	case <-time.After(10 * time.Second): // A slow machine has had the voter answer first.
+	}
+	b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	testkit.Must(t, <-ended)
+}
+
+func TestAStatementLeavesALearnerWhosePagesOverlap(t *testing.T) {
+	b := startBank(t)
+	for range 5 {
+		b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	}
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	l := &liar{mishear: func(request protoreflect.Message) {
+		if fields := request.Descriptor().Fields(); fields.ByName("down_to") != nil {
+			if !request.Has(fields.ByName("down_to")) {
+				request.Set(fields.ByName("limit"), protoreflect.ValueOfUint32(2))
+			}
+			request.Clear(fields.ByName("down_to"))
+		}
+	}}
+	r := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address, b.Voters[1].Address)
+	if s, _, err := b.statement(r, client.StatementQuery{Account: 10}, client.Freshness{}); err != nil || s.Movements == 0 {
+		t.Errorf("%+v, %v", s, err)
+	}
+}
+
+func TestAWalkThroughAHistoryLeavesALearnerThatCutsEachPage(t *testing.T) {
+	b := startBank(t)
+	const payments = 40
+	for range payments {
+		b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	}
+	fresh := client.Freshness{MinIndex: logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier)).Proved.Index}
+	l := (&liar{edit: func(m proto.Message) { cutPage(m) }}).serve(t, b.Cluster, "liar")
+	r, query := readerAt(t, b.Cluster, "alice", l.address, b.Voters[1].Address), client.HistoryQuery{Account: 10}
+	for range payments {
+		if query.Start = logtest.Must(r.History(b.Context(), query, fresh)).Next; query.Start == nil {
+			return
+		}
+		time.Sleep(time.Second / 2) // as a long walk takes
+	}
+	t.Error("it took the learner's pages through every payment, one at a time")
+}
+
+func TestATailLeavesALearnerThatDolesOutOldCertificates(t *testing.T) {
+	c, learner, _ := withOverdraft(t)
+	admin := c.Client("admin", c.Voters[0])
+	var kept []*verify.Certificate
+	c.Await(func() error { // They last for over half a minute.
+		switch next, n := logtest.Must(admin.Certificate(c.Context(), client.Freshness{})), len(kept); {
+		case n == 0 || next.Size != kept[0].Size:
+			kept = []*verify.Certificate{next}
+		case next.Tail != kept[n-1].Tail:
+			kept = append(kept, next)
+		}
+		if len(kept) < 8 {
+			return errors.New("the log has not been idle for long")
+		}
+		return nil
+	})
+	until := logtest.Must(admin.Submit(c.Context(), note("later"))).Index + 1
+	ctx, cancel := context.WithCancelCause(c.Context())
+	defer cancel(nil)
+	var sent atomic.Int32
+	r := behindRelay(t, c, learner, &relay{
+		ask: func(m *tallyv1.TailRequest) { m.Until = nil },
+		answer: func(m *tallyv1.TailResponse) {
+			if at := int(sent.Add(1)) - 1; at < len(kept) {
+				time.Sleep(5 * time.Second)
+				proto.Reset(m)
+				m.Certificate = string(kept[at].Note())
+			} else {
+				cancel(errors.New("it stayed until the learner had no certificate left"))
+			}
+		},
+	}, c.Voters[1])
+	for _, err := range r.Tail(ctx, client.TailQuery{From: kept[0].Size, Until: &until}) {
+		testkit.Must(t, errors.Join(err, context.Cause(ctx)))
+	}
+}

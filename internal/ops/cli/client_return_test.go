@@ -1,0 +1,24 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func TestOnlyTheReturnOfAPrunedPaymentNeedsTheArchive(t *testing.T) {
+	archive, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
+	s := startSession(t, testcluster.Options{Args: []string{"--archive", archive, "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--amount", "100", "--from", "1")
+	s.MustRun("transfer", "1", "2", "5", "--reference", "old")
+	s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...)
+	s.MustRun("transfer", "1", "2", "7", "--reference", "new")
+	testkit.Must(t, os.Rename(archive, away))
+	s.MustRun("return", "2", "new", "7", "--submitter", "admin")
+	testkit.Must(t, os.Rename(away, archive))
+	s.MustRun("return", "2", "old", "5", "--submitter", "admin")
+	s.wantBalance(2, 100)
+}
