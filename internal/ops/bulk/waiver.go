@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,6 +26,13 @@ type waiver struct {
 type suspect struct {
 	ledger.OpenBatch
 	open bool
+}
+
+func (s suspect) String() string {
+	if s.open {
+		return "the batch " + s.Name + ", which is unfinished"
+	}
+	return "the batch " + s.Name + ", which has nearly the same name"
 }
 
 func (j *Job) readWaiver(ctx context.Context, state standing, began uint64) (w waiver, err error) {
@@ -125,9 +133,11 @@ func (j *Job) excuseRepeats(ctx context.Context, w waiver, entries []uint64, now
 	return max(waived, w.below), err
 }
 
-// checkSuspects stops a file that repeats a batch which the user may have meant to finish.
+// checkSuspects stops a file that repeats a batch which the user may have meant to finish. It names all such, since one flag must cover them.
 func (j *Job) checkSuspects(ctx context.Context, w waiver, twin uint64, left []uint32, entries []uint64) error {
-	newest := max(twin, slices.Max(entries))
+	var repeated []string
+	var flag string
+	stopping, newest := map[uint64]bool{}, max(twin, slices.Max(entries))
 	for _, s := range w.suspects {
 		if newest < max(s.Began, w.named) {
 			continue
@@ -140,16 +150,22 @@ func (j *Job) checkSuspects(ctx context.Context, w waiver, twin uint64, left []u
 		if err != nil {
 			return err
 		}
-		repeats := j.listOverlaps(left, entries, func(entry uint64) bool { return entry >= w.named && lists(booked, entry) }) != 0
-		if !repeats && (twin != s.Began || twin < w.named) {
-			continue
+		before := len(stopping)
+		for _, entry := range append(slices.Clip(entries), twin) {
+			if w.named <= entry && entry < w.below && (entry == s.Began || lists(booked, entry)) {
+				stopping[entry] = true
+			}
 		}
-		why := "has nearly the same name"
-		if s.open {
-			why = "is unfinished"
+		if len(stopping) > before {
+			repeated, flag = append(repeated, s.String()), "--repeats "+s.Name
 		}
-		return fmt.Errorf("%s %w, and %s. It repeats the batch %s, which %s, so --again does not cover it. If you meant that batch, give its name. "+
-			"If these are further payments, add --repeats %[4]s", j.File.Name, ErrOverlap, j.nothingSent(), s.Name, why)
 	}
-	return nil
+	if repeated == nil {
+		return nil
+	} else if len(repeated) > 1 || j.Repeats != "" {
+		flag = fmt.Sprint("--waive-before ", slices.Max(slices.Collect(maps.Keys(stopping)))+1)
+	}
+	j.listOverlaps(left, entries, func(entry uint64) bool { return stopping[entry] })
+	return fmt.Errorf("%s %w, and %s. It repeats %s, and --again does not cover that. If you meant such a batch, give its name. If these are further payments, add %s",
+		j.File.Name, ErrOverlap, j.nothingSent(), strings.Join(repeated, ", and "), flag)
 }

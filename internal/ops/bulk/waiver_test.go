@@ -38,6 +38,14 @@ func TestAgainDoesNotCoverABatchThatTheUserMayHaveMeant(t *testing.T) {
 	w.want(followAdvice(t, again(w.job("payroll-2027-03b", mended))), "ok, 2 booked")
 }
 
+func TestOneFlagCoversSeveralUnfinishedBatches(t *testing.T) {
+	w := start(t)
+	w.want(w.job("rent", "1,2,1 1,999,1"), "1 refused")
+	w.want(w.job("fees", "1,3,1 1,999,1"), "1 refused")
+	w.want(again(w.job("may", "1,2,1 1,3,1")), "batch rent", "batch fees")
+	w.want(followAdvice(t, again(w.job("may", "1,2,1 1,3,1"))), "ok, 2 booked")
+}
+
 func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
 	w := start(t)
 	const rows = "1,2,30 1,3,30"
