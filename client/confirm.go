@@ -109,7 +109,7 @@ func (c *Client) conclude(u *unconfirmed, result []byte, why error) {
 	r := u.receipt
 	r.Result, r.Confirmed = result, why == nil
 	if why != nil {
-		why = fmt.Errorf("%w: entry %d is saved, but no second voter has confirmed its result: %w", ErrUnknown, r.Index, why)
+		why = unknownf("entry %d is saved, but no second voter has confirmed its result: %w", r.Index, why)
 	}
 	u.call.done(r, why)
 }

@@ -122,6 +122,11 @@ func TestASingleCallThatAsksForItGetsOnlyAConfirmedResult(t *testing.T) {
 	}
 }
 
+// onlyUnknown reports whether err says that the outcome is unknown, and not also that nothing was sent.
+func onlyUnknown(err error) bool {
+	return errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrFull)
+}
+
 func TestAResultThatTwoVotersDisputeIsUnknown(t *testing.T) {
 	c := startCounting(t, testcluster.Options{})
 	c.Voters[0].Stop()
@@ -135,11 +140,11 @@ func TestAResultThatTwoVotersDisputeIsUnknown(t *testing.T) {
 	command, closed := toConfirm("odd"), make(chan error, 1)
 	command.OnReceipt = func(client.Receipt) { time.AfterFunc(time.Second, cancel) }
 	testkit.Must(t, user.SubmitAsync(c.Context(), client.Command{ID: command.ID, Data: command.Data, Confirm: true}, func(_ client.Receipt, err error) { closed <- err }))
-	if receipt, err := user.Submit(ctx, command); !errors.Is(err, client.ErrUnknown) || receipt.Index == 0 || receipt.Result != nil || receipt.Confirmed {
+	if receipt, err := user.Submit(ctx, command); !onlyUnknown(err) || receipt.Index == 0 || receipt.Result != nil || receipt.Confirmed {
 		t.Errorf("entry %d has the result %q: %v", receipt.Index, receipt.Result, err)
 	}
 	user.Close()
-	if err := <-closed; !errors.Is(err, client.ErrUnknown) {
+	if err := <-closed; !onlyUnknown(err) {
 		t.Errorf("at Close, a call that waited got %v", err)
 	}
 }

@@ -54,7 +54,7 @@ func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) 
 	}
 	outcome, err := ledger.ResultOf(saved.Data, receipt.Result)
 	if err != nil {
-		return Booking{Receipt: receipt}, fmt.Errorf("%w: entry %d is saved, but: %w", ErrUnknown, receipt.Index, err)
+		return Booking{Receipt: receipt}, unknownf("entry %d is saved, but: %w", receipt.Index, err)
 	}
 	return Booking{receipt, outcome}, nil
 }
