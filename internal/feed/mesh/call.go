@@ -27,6 +27,8 @@ type call struct {
 	// Guarded by Node.mu.
 	link         *link // nil while it is down
 	subscription route.Subscription
+	answeredAt   time.Duration // when the peer first said what it holds
+	failed       bool          // some dial or link has ended
 }
 
 // callee is the part of a node that its calls report to. The first two methods are called under Node.mu.
@@ -49,7 +51,7 @@ func (n *Node) call(address string, to callee) *call {
 			began := time.Now()
 			l, err := n.converse(ctx, c, address, to)
 			n.step(func(now time.Duration) {
-				c.link = nil
+				c.link, c.failed = nil, true
 				if n.calls[address] == c {
 					to.down(now, address, l, err)
 				}

@@ -3,7 +3,6 @@
 package mesh
 
 import (
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -52,18 +51,5 @@ func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T)
 	}
 	if passed.Load() {
 		knownbugs.Show(t, "the relay holds %d entries, and sends %s chunks of those after %d", relay.Head().Size, leaf.cfg.Name, missed)
-	}
-}
-
-// Behind an uplink that a herd has filled, the first handshake may take that long.
-func TestALearnerWaitsForAHolderThatIsSlowToAnswer(t *testing.T) {
-	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
-		if l.calls["keeper"].link = nil; second >= 10 {
-			l.calls["keeper"].link = k
-			_ = l.handle(k, busy)
-		}
-	})
-	if waited < mostGrace {
-		knownbugs.Show(t, "it turns to a snapshot after %v, while it is still calling the keeper", waited)
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// A sweep makes sweepCalls in each look, however many are still unanswered, so silent learners do not slow it.
 	// Its order is random, so in a herd each learner also takes about that many.
 	sweepCalls = 50
-	// One that does not answer within alarmAfter is called again, up to sweepTries times in all.
+	// A call that fails within alarmAfter is made again, up to sweepTries times in all. A slower one has had its time.
 	sweepTries = 2
 )
 
@@ -56,8 +56,9 @@ func (l *learner) sweepOn() bool {
 
 // sound asks one learner what it holds, and canvasses it if it could send the next entry.
 func (l *learner) sound(s *sweep, m roster.Member) {
-	ctx, cancel := context.WithTimeout(l.ctx, alarmAfter)
+	ctx, cancel := context.WithTimeout(l.ctx, answerTime)
 	defer cancel()
+	began := l.now()
 	var held feed.Holder
 	answered := l.exchange(ctx, m.Address, nil, func(answer message) {
 		if h, is := answer.(holding); is {
@@ -66,7 +67,7 @@ func (l *learner) sound(s *sweep, m roster.Member) {
 	})
 	l.step(func(now time.Duration) {
 		delete(s.open, m.Name)
-		if answered {
+		if answered || now-began > alarmAfter {
 			s.tries[m.Name] = sweepTries
 		}
 		if l.sweep == s && l.holdsNext(held) && held.Size >= l.epochStart() {

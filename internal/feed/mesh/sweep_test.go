@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -94,4 +95,30 @@ func TestSilentLearnersAreAllCalledAtABoundedRateAndStopNoSnapshot(t *testing.T)
 			t.Errorf("%d snapshots after %d calls", skips, total)
 		}
 	})
+}
+
+// Behind an uplink that a herd has filled, the first handshake may take that long.
+func TestALearnerWaitsForAHolderThatIsSlowToAnswer(t *testing.T) {
+	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
+		if l.calls["keeper"].link = nil; second >= 10 {
+			l.calls["keeper"].link = k
+			_ = l.handle(k, busy)
+		}
+	})
+	if waited < mostGrace {
+		t.Errorf("it turns to a snapshot after %v, while it is still calling the keeper", waited)
+	}
+}
+
+func TestAHolderThatAnswersLateHasTheUsualTimeToSend(t *testing.T) {
+	const late = 12
+	waited := waitFor(t, 3000, func(l *learner, k *link, _ net.Conn, second int) {
+		if l.calls["keeper"].link = nil; second >= late {
+			l.calls["keeper"].link = k
+			_ = l.handle(k, holding(k.holding))
+		}
+	})
+	if want := late*reportTime + sendTime; waited < want || waited > want+2*reportTime {
+		t.Errorf("it turns to a snapshot after %v, want %v", waited, want)
+	}
 }

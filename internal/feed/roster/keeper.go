@@ -34,7 +34,10 @@ type Keeper struct {
 // dossier is what a voter has heard of one name.
 type dossier struct {
 	heardAt    time.Time
-	asked      Member // its address and kind, by its own authenticated word
+	leftAt     time.Time // when its last silence began
+	backAt     time.Time // and ended
+	excusedAt  time.Time // when a penalty of its last ended early
+	asked      Member    // its address and kind, by its own authenticated word
 	askedAt    time.Time
 	removedAt  time.Time // when its row was last taken out
 	demoted    Member    // its last row as a leaf for complaints
@@ -68,12 +71,27 @@ func (k *Keeper) of(name string) *dossier {
 }
 
 // Heard notes a member's report. Relays pass those on, so they can drop or invent one.
-func (k *Keeper) Heard(now time.Time, name string) { k.of(name).heardAt = now }
+func (k *Keeper) Heard(now time.Time, name string) {
+	d := k.of(name)
+	if now.Sub(d.heardAt) >= Silence {
+		d.leftAt, d.backAt = d.heardAt, now
+	}
+	d.heardAt = now
+}
+
+// penalised reports whether a demotion still stands. A relay that stops is late too, and complaints may outrun its silence or
+// trail it, so such a demotion ends with the silence. That holds once in a penalty's time, or a slow relay could always plead it.
+func (d *dossier) penalised(now time.Time, demoted Member) bool {
+	since := time.UnixMilli(demoted.Since)
+	stopped := demoted.Standing == Slow && !since.Before(d.leftAt) && since.Before(d.backAt.Add(Silence))
+	return now.Sub(since) <= penalty && (!stopped || since.Sub(d.excusedAt) <= penalty)
+}
 
 // Asked notes that a learner wants a row with this name, address and kind.
 func (k *Keeper) Asked(now time.Time, m Member) {
+	k.Heard(now, m.Name)
 	d := k.of(m.Name)
-	d.heardAt, d.asked, d.askedAt = now, m, now
+	d.asked, d.askedAt = m, now
 }
 
 // Follow notes who is demoted, and whose rows are gone. A learner that is revoked loses its row, and asks for a new one before
@@ -88,8 +106,8 @@ func (k *Keeper) Follow(now time.Time, r Roster) {
 		switch d := k.of(m.Name); {
 		case m.Standing == Slow || m.Standing == Liar:
 			d.demoted = m
-		case d.demoted.Standing == Slow: // An absence ends it: one that stops is late too, and complaints may outrun its silence.
-			d.demoted = Member{}
+		case d.demoted != Member{} && m.Standing != Away && m.Since-d.demoted.Since <= penalty.Milliseconds():
+			d.demoted, d.excusedAt = Member{}, now
 		}
 	}
 	for _, m := range k.followed.Members {
@@ -209,7 +227,7 @@ func (p *planner) review(m Member) {
 		}
 	case m.Standing == Relay:
 		p.judge(m, p.verdict(m, d))
-	case age > penalty || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.
+	case !d.penalised(p.now, m) || m.Standing == Unreachable: // A probe may have failed by chance, so the first few come quickly.
 		if reachable, known := p.reachable(m, min(penalty, Silence+age/2)); reachable {
 			p.set(m, Relay)
 		} else if known && m.Standing != Unreachable {
@@ -253,10 +271,10 @@ func (p *planner) admit(m Member, placed bool) {
 		}
 		p.taken[forestPlace{m.Thin, m.Place}] = true
 	}
-	switch was := p.of(m.Name).demoted; {
+	switch d := p.of(m.Name); {
 	case m.Place >= MaxPlaces:
-	case p.now.Sub(time.UnixMilli(was.Since)) <= penalty: // It is the name's, whatever its address or kind.
-		m.Standing, m.Since = was.Standing, was.Since
+	case d.penalised(p.now, d.demoted): // It is the name's, whatever its address, kind or absences.
+		m.Standing, m.Since = d.demoted.Standing, d.demoted.Since
 		p.Set = append(p.Set, m)
 	case reachable:
 		p.set(m, Relay)

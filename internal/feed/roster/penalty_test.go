@@ -1,12 +1,9 @@
-//go:build knownbugs
-
 package roster
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"tally/internal/testing/knownbugs"
 )
 
 func TestASlowRelayCannotEndItsPenaltyByGoingAway(t *testing.T) {
@@ -19,7 +16,7 @@ func TestASlowRelayCannotEndItsPenaltyByGoingAway(t *testing.T) {
 	clear(o.dead)
 	o.Asked(o.now, slow)
 	if o.follow(3 * Silence); len(o.with(Relay)) == 30 {
-		knownbugs.Show(t, "it is a relay again, with eight minutes of its penalty left")
+		t.Error("it is a relay again, with eight minutes of its penalty left")
 	}
 }
 
@@ -33,6 +30,22 @@ func TestARelayThatReturnsBeforeItIsAwayIsNotSlow(t *testing.T) {
 	o.follow(time.Second)
 	clear(o.dead)
 	if o.follow(time.Minute); len(o.with(Relay)) != 30 {
-		knownbugs.Show(t, "a minute after its return it is still slow")
+		t.Error("a minute after its return it is still slow")
+	}
+}
+
+func TestASilenceExcusesOnlyTheFirstOfTwoDemotions(t *testing.T) {
+	o := newOffice(30)
+	name := o.Members[10].Name
+	for _, relays := range []int{30, 29} {
+		o.follow(time.Second)
+		o.dead[name] = true
+		o.complainOf(name, false)
+		o.follow(2 * Silence)
+		clear(o.dead)
+		o.Asked(o.now, o.Members[slices.IndexFunc(o.Members, func(m Member) bool { return m.Name == name })])
+		if o.follow(time.Minute); len(o.with(Relay)) != relays {
+			t.Errorf("%d relays, want %d", len(o.with(Relay)), relays)
+		}
 	}
 }
