@@ -27,7 +27,7 @@ var pin = flag.String("pin", "", "write what this build stores to a new zip `fil
 // Each file in testdata holds what one version wrote. Every later version must read them all,
 // and replay them to the same results and state hashes. The log in v2-9bca2f6.zip also holds commands
 // that version 3 of the ledger decides in another way: a file's later rounds, a line past its file's end,
-// and legs that fail both a debit and a credit.
+// and legs that fail both a debit and a credit. The one in v4-e0dc65d7.zip has notaries and an open batch.
 func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 	if *pin != "" {
 		writePinned(t, *pin)
@@ -56,7 +56,7 @@ func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 		for _, name := range pinnedCopies {
 			var got, want audit.Report
 			then := logtest.Must(os.ReadFile(filepath.Join(dir, name+".json")))
-			if err := errors.Join(widejson.Unmarshal(tally("audit", name), &got), json.Unmarshal(then, &want)); err != nil || !sameFindings(got, want) || got.Replayed == 0 {
+			if err := errors.Join(widejson.Unmarshal(tally("audit", name), &got), widejson.Unmarshal(then, &want)); err != nil || !sameFindings(got, want) || got.Replayed == 0 {
 				t.Errorf("%s in %s gives %+v, and gave %+v: %v", name, file, got, want, err)
 			}
 		}
@@ -98,12 +98,16 @@ func settle(c *testcluster.Cluster, at func(name string) string) {
 	referenced("cycle", "legs", at("cycle.csv"))
 	logtest.Must(0, os.WriteFile(at("file.csv"), []byte("from,to,amount\n13,11,3\n13,12,4\n"), 0o600))
 	c.MustRun("bulk", at("file.csv"), "--batch", "file")
+	logtest.Must(0, os.WriteFile(at("open.csv"), []byte("from,to,amount\n13,11,1\n13,99,2\n"), 0o600))
+	c.MustFail(4, []string{"bulk", at("open.csv"), "--batch", "open"}, "1 booked", "1 refused")
 	c.MustRun("statement", "12", "--output", at("receipts-as-a-statement.json"))
 }
 
 func writePinned(t *testing.T, file string) {
 	t.Helper()
-	c, dir := openAccounts(t), t.TempDir()
+	c, dir := testcluster.Start(t, testcluster.Options{Notaries: true}), t.TempDir()
+	c.MustRun("open", "1", "--issuing")
+	c.MustRun("open", "2")
 	at := func(name string) string { return filepath.Join(dir, name) }
 	c.MustRun("transfer", "1", "2", "5", "--memo", "pinned", "--receipt", at("receipt.json"))
 	settle(c, at)
@@ -114,7 +118,8 @@ func writePinned(t *testing.T, file string) {
 	learner.Stop()
 	err = errors.Join(err, os.CopyFS(at("learner"), os.DirFS(learner.DataDir)), os.WriteFile(at("genesis.json"), logtest.Must(json.Marshal(c.Genesis)), 0o600))
 	for _, name := range pinnedCopies {
-		err = errors.Join(err, os.WriteFile(at(name+".json"), []byte(c.MustRun("audit", "--json", at(name))), 0o600))
+		report := c.Run("audit", "--json", at(name)).Stdout // It is incomplete, since the log has gone on.
+		err = errors.Join(err, os.WriteFile(at(name+".json"), []byte(report), 0o600))
 	}
 	var zipped bytes.Buffer
 	w := zip.NewWriter(&zipped)
