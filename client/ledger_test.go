@@ -165,7 +165,7 @@ func TestANewAccountIsProvedBeforeTheNextStateHash(t *testing.T) {
 
 func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 	b := startBank(t)
-	ctx, reference := b.Context(), ledger.Reference{Text: "R", Date: time.Now()}
+	reference := ledger.Reference{Text: "R", Date: time.Now()}
 	first := b.book(b.alice, ledger.Referenced{Reference: reference, Command: ledger.Transfer{From: 10, To: 20, Amount: 5}}, "memo")
 	l, r := startLiar(t, b.Cluster, b.admin.Trust())
 	l.aim(-1)
@@ -179,14 +179,14 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 			staleHistory = history
 		}
 	})
-	logtest.Must(r.ProvedBalance(ctx, 10, barrier))
-	logtest.Must(r.History(ctx, client.HistoryQuery{Account: 10}, barrier))
+	logtest.Must(r.ProvedBalance(b.Context(), 10, barrier))
+	logtest.Must(r.History(b.Context(), client.HistoryQuery{Account: 10}, barrier))
 	debit := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 6}, "")
-	settled := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(ctx, 10, barrier))
+	settled := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
 	fresh := client.Freshness{MinIndex: settled.Verified.Index}
 	for _, number := range []uint64{1, 15} {
 		l.lie(func(m proto.Message) { others[number] = m.(*tallyv1.GetBalanceResponse).GetRows() })
-		_, _ = r.ProvedBalance(ctx, number, fresh)
+		_, _ = r.ProvedBalance(b.Context(), number, fresh)
 	}
 
 	statement := func(query client.StatementQuery) func() (any, error) {
@@ -197,31 +197,31 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 	}
 	reads := map[string]func() (any, error){
 		"balance": func() (any, error) {
-			got, err := r.Balance(ctx, 10, fresh)
+			got, err := r.Balance(b.Context(), 10, fresh)
 			return fmt.Sprint(got.Balance, got.Owner, got.Proved), err
 		},
-		"proved balance": func() (any, error) { return r.ProvedBalance(ctx, 10, fresh) },
+		"proved balance": func() (any, error) { return r.ProvedBalance(b.Context(), 10, fresh) },
 		"history": func() (any, error) {
-			page, err := r.History(ctx, client.HistoryQuery{Account: 10, Memos: true}, fresh)
+			page, err := r.History(b.Context(), client.HistoryQuery{Account: 10, Memos: true}, fresh)
 			return page.Movements, err
 		},
 		"statement":  statement(client.StatementQuery{Account: 10}),
 		"part":       statement(client.StatementQuery{Account: 10, Since: client.Point{Index: first}, Until: &client.Point{Index: first + 1}}),
 		"by time":    statement(client.StatementQuery{Account: 10, Since: client.Point{Time: settled.Proved.Time}}),
-		"balance at": func() (any, error) { return r.BalanceAt(ctx, 10, client.Point{Index: debit + 1}) },
+		"balance at": func() (any, error) { return r.BalanceAt(b.Context(), 10, client.Point{Index: debit + 1}) },
 		"reference": func() (any, error) {
-			found, err := r.FindReference(ctx, "alice", reference, fresh)
+			found, err := r.FindReference(b.Context(), "alice", reference, fresh)
 			return found.Record, err
 		},
 		"absence": func() (any, error) {
-			got, err := r.ProvedBalance(ctx, 15, fresh)
+			got, err := r.ProvedBalance(b.Context(), 15, fresh)
 			if errors.Is(err, client.ErrNotFound) {
 				return got, nil
 			}
 			return got, err
 		},
 		"stream": func() (any, error) {
-			for posting, err := range r.Movements(ctx, []uint64{10}, debit) {
+			for posting, err := range r.Movements(b.Context(), []uint64{10}, debit) {
 				return fmt.Sprint(posting.Index, posting.Movements[10].Step.Change, posting.Movements[10].Balance), err
 			}
 			return nil, errors.New("the stream has ended")
@@ -289,10 +289,10 @@ func TestEveryLieAboutTheLedgerIsRefused(t *testing.T) {
 			balance.Account, balance.State, balance.Attestation, balance.Rows = stale.GetAccount(), stale.GetState(), nil, stale.GetRows()
 		}
 	})
-	if got, err := r.ProvedBalance(ctx, 10, barrier); !errors.Is(err, client.ErrUnverified) {
+	if got, err := r.ProvedBalance(b.Context(), 10, barrier); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a hidden debit: %+v, %v", got, err)
 	}
-	if got, err := r.Balance(ctx, 10, fresh); !errors.Is(err, client.ErrUnverified) {
+	if got, err := r.Balance(b.Context(), 10, fresh); !errors.Is(err, client.ErrUnverified) {
 		t.Errorf("a hidden debit passes for proved: %+v, %v", got, err)
 	}
 }

@@ -139,7 +139,14 @@ func TestACopyThatIsCutAtACertificateIsNotSound(t *testing.T) {
 	}
 	seal(1)
 	learner, backup, cutArchive := c.Learners[0], filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	writers := append(c.Voters[:3:3], learner)
+	for _, n := range writers { // Or a temporary file could vanish under the copy.
+		n.Pause()
+	}
 	testkit.Must(t, os.CopyFS(cutArchive, os.DirFS(place)))
+	for _, n := range writers {
+		n.Resume()
+	}
 	c.MustRun("audit", cutArchive)
 	c.MustRun("audit", learner.Dir)
 	c.MustRun("backup", "--config", learner.Dir, backup)

@@ -138,6 +138,7 @@ func TestAPowerCutWaitsForTheOperatorAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	learner := c.Learners[0]
+	learner.AwaitWitness()
 	receipt := mustSave(t, c, "pay Alice", learner)
 	each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 	each(c.Voters, start)
@@ -183,6 +184,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 		each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 		testkit.Must(t, errors.Join(os.Rename(mount, filepath.Join(t.TempDir(), "volume")), os.Mkdir(mount, 0o700)))
 		each(c.Voters, start)
+		each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("voter_unproven") })
 		c.MustFail(exitVetoed, resume("--no-witnesses", "--timeout", "5s"), "--without-archive")
 		c.MustRun(resume("--no-witnesses", "--without-archive", "--dry-run")...)
 	})
@@ -412,6 +414,7 @@ func TestResumeOutwaitsNodesThatNeverAnswer(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 2})
 	b := c.Voters[1]
+	c.Learners[0].AwaitWitness()
 	mustSave(t, c, "pay Alice", c.Learners...)
 	for _, n := range []*testcluster.Node{c.Voters[2], c.Learners[1]} {
 		n.Pause()

@@ -36,7 +36,7 @@ type tab struct {
 func open(t *testing.T, link string) tab {
 	t.Helper()
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testprogram.Find(t, "chromium")), chromedp.WindowSize(1400, 1000), chromedp.DisableGPU,
+		chromedp.ExecPath(testprogram.Find(t, "chromium")), chromedp.WindowSize(1400, 1000), chromedp.DisableGPU, chromedp.WSURLReadTimeout(testcluster.Patience),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("disable-background-networking", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))

@@ -51,6 +51,7 @@ func TestAVoterWithAFullDiskHarmsNobodyAndRecovers(t *testing.T) {
 	}
 	settings.MarkDir = a.MarkDir
 	run := func() (stop func()) {
+		a.AwaitVacant()
 		ctx, cancel := context.WithCancel(c.Context())
 		ended := make(chan struct{})
 		go func() {
@@ -86,6 +87,7 @@ func TestAVoterWithAFullDiskHarmsNobodyAndRecovers(t *testing.T) {
 	load.AwaitProgress()
 	c.Voters[1].Start()
 	stop()
+	a.AwaitVacant()
 	a.Start()
 	load.Finish(c.Voters...)
 }

@@ -54,6 +54,7 @@ func (d hostDisk) Space(string) (disk.Space, error) {
 }
 
 func (h *host) start() {
+	h.AwaitVacant()
 	log := logtest.Must(os.OpenFile(filepath.Join(h.Dir, "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	logger := slog.New(slog.NewTextHandler(log, nil))
 	ctx, cancel := context.WithCancel(context.Background())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,6 +103,18 @@ func (n *Node) Wait() error {
 	process := n.process
 	n.process = nil
 	return process.Wait()
+}
+
+// AwaitVacant waits for the address of a node that has run in the test's own process. A child that another test is starting
+// has a copy of every socket for a moment.
+func (n *Node) AwaitVacant() {
+	for began := time.Now(); time.Since(began) < Patience; time.Sleep(5 * time.Millisecond) {
+		conn, err := (&net.Dialer{Timeout: time.Second}).DialContext(context.Background(), "tcp", n.Address)
+		if err != nil {
+			return
+		}
+		_ = conn.Close() // Nothing was sent.
+	}
 }
 
 // PID is the id of the node's running process.
