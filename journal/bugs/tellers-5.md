@@ -6,7 +6,7 @@
 
 **Cause.** The reader took any filled account for proof that no cell had shifted, and looked only at plain digits in the column `amount`.
 
-**Fix.** `doubtAmounts` joins the cells of each column of amounts, and asks the ordinary decoder whether the row is still a command. That also ends two cases that nobody had reported: `12,5`, and an amount after a Windows-1252 currency sign. One reading is not tried: that a date with separators in the column `date` is really the reference. It would refuse every ordinary file with short numeric references.
+**Fix.** `doubtNumbers` joins the cells of each column of amounts, and asks the ordinary decoder whether the row is still a command. That also ends two cases that nobody had reported: `12,5`, and an amount after a Windows-1252 currency sign. One reading is not tried: that a date with separators in the column `date` is really the reference. It would refuse every ordinary file with short numeric references.
 
 **Test.** `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` fails on e0dc65d7.
 

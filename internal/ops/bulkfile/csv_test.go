@@ -57,6 +57,9 @@ func TestACellThatCouldBeReadInTwoWaysIsRefusedByName(t *testing.T) {
 		"1;2;5;R;46392":                          "not a date",
 		"1;2;5;;2027-01-05":                      "no reference",
 		"1;2;5;1.23457E+11;2027-01-05":           "rounded",
+		"1;2;5;417.0;2027-01-05":                 "changed it",
+		"1;2;5;'000417;2027-01-05":               "changed it",
+		"1;2;5;#N/A;2027-01-05":                  "changed it",
 		"1;2;5;R;2027-01-05;x":                   "6 cells",
 		"1;2;5;caf\xe9;2027-01-05":               "UTF-8",
 		"1;2;5;R;2027-01-05\n1;2;5;R;2027-01-05": "line 2 has the reference",
@@ -205,6 +208,7 @@ func TestAControlTotalIsChecked(t *testing.T) {
 	for _, c := range []struct{ text, total, want string }{
 		{rows, "", "line 3: it is the last and has no line end"},
 		{rows, "", "--total"},
+		{"type,from,to,amount,memo\nleg,1,2,700,cyc", "", "further legs"},
 		{rows, "1450", "2 lines"},
 		{rows[:len(rows)-1], "1450", "add up to 370, and not to 1450"},
 		{rows + "\n", "1451", "does not match --total"},
@@ -241,6 +245,9 @@ func TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart(t *testing.T) {
 		{memo + "100,101,250\n100,102,1,200\n100,103,75,coffee\n", Format{}, "line 3: its amount could be"},
 		{memo + "100,101,2500,417\n100,102,1,200\n", Format{}, "line 3: its amount could be"},
 		{memo + "100,102,$1,200.50\n", cents, "could be $1 or $1,200.50"},
+		{"from,to,name,amount,memo\n100,101,1,200,1150\n", cents, "its ignored cell could be 1 or 1,200"},
+		{"from,to,name,amount,memo\n100,101,1,200,rent\n", cents, "1 lines"},
+		{"amount,from,to,memo\n700,100,101,500\n", Format{Total: "700"}, "its to could be 101 or 101,500"},
 		{memo + "100,102,12,50\n", cents, "could be 12 or 12,50"},
 		{"from,to,amount,name,memo\n100,102,1,20,000\n", Format{Ignore: cents.Ignore}, "could be 1 or 1,20,000"},
 		{reference + "100,101,250,INV-1\n100,102,1,200\n", Format{}, "line 3: its amount could be"},
@@ -289,6 +296,7 @@ func TestATotalVouchesOnlyForAmounts(t *testing.T) {
 		"amount,from,to\n700,100,102":                 "cut off in its to",
 		"from,to,amount,reference\n100,102,700,INV-1": "cut off in its reference",
 		"from,to,amount,reference\n100,102,700":       "may be cut off",
+		"type,from,to,amount,memo\nleg,1,2,700,cyc":   "1 lines",
 		"from,to,amount,memo\n100,102,700":            "1 lines",
 	} {
 		wantOutcome(t, text, Format{Total: "700"}, want)

@@ -13,6 +13,9 @@ import (
 func (t *table) doubtEnd(r *row) (d doubt) {
 	last := len(r.cells) - 1
 	cut := slices.DeleteFunc(slices.Clone(t.columns[last+1:]), func(column string) bool { return column == "" })
+	if strings.EqualFold(t.cell(r.cells, "type"), "leg") {
+		d.err = errors.New("it is the last and has no line end, so further legs of its command may be cut off; if it is whole, end the line")
+	}
 	if len(cut) > 0 {
 		d.err = errors.New("it is the last, lacks cells and has no line end, so the file may be cut off; if it is whole, end the line")
 	}

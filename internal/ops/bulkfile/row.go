@@ -105,7 +105,7 @@ func (d *decoder) decodeRow(r *row) (err error) {
 	if d.layout.rowType != "leg" {
 		r.command = check(r.fields)
 	}
-	r.doubt = d.doubtAmounts(r)
+	r.doubt = d.doubtNumbers(r)
 	return nil
 }
 
@@ -165,8 +165,9 @@ func (t *table) cell(cells []string, column string) string {
 	return ""
 }
 
-// rounded is what a spreadsheet makes of a long number. Different references would then look the same.
-var rounded = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+// altered is what a spreadsheet makes of a reference that it takes for a number, or of a formula that fails.
+// Different references would then look the same, and a paid one new.
+var altered = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|\d+[.,]0+|'\d+|#N/A|#(REF|VALUE|NUM|NULL|DIV/0)!|#NAME\?)$`)
 
 // layout is the field of each column in one type of row, or nil.
 type layout struct {
@@ -202,8 +203,8 @@ func (d *decoder) command(cells []string) (*tallyv1.LedgerCommand, error) {
 		case cell == "" || column == ignored:
 		case column == "":
 			return nil, fmt.Errorf("%.64q is in a column that has no name", cell)
-		case strings.HasSuffix(column, "reference") && strings.Contains(cell, "E+") && rounded.MatchString(cell):
-			return nil, fmt.Errorf("%s: the spreadsheet has rounded it to %s; format the column as text, and enter it again", column, cell)
+		case strings.HasSuffix(column, "reference") && strings.ContainsAny(cell, "+.,'#") && altered.MatchString(cell):
+			return nil, fmt.Errorf("%s: the spreadsheet has rounded or changed it to %s; format the column as text, and enter it again", column, cell)
 		case field == nil && slices.Contains(commonColumns, column):
 		case field == nil:
 			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there; if no row needs that column, add --ignore-column %[2]s", rowType, column, cell)

@@ -74,7 +74,7 @@ func (t *table) isLikeRow(cells []string) bool {
 		switch cell, column := strings.TrimSpace(cell), t.columns[i]; {
 		case column == "type" && slices.Contains(rowTypes, strings.ToLower(cell)):
 			return true
-		case (column == "from" || column == "to") && strings.ContainsFunc(cell, unicode.IsLetter):
+		case isAccount(column) && strings.ContainsFunc(cell, unicode.IsLetter):
 			return false
 		case column != "" && column != ignored && !slices.Contains(commonColumns, column) && (Format{}).readings(withoutCurrency(cell)) != nil:
 			numbers++
@@ -83,25 +83,30 @@ func (t *table) isLikeRow(cells []string) bool {
 	return numbers >= 2
 }
 
-// doubtAmounts looks for an amount that its own commas have split over several cells, as in 100,102,1,200.
-func (d *decoder) doubtAmounts(r *row) (found doubt) {
+// doubtNumbers looks for a number that its own commas have split over several cells, as in 100,102,1,200.
+func (d *decoder) doubtNumbers(r *row) (found doubt) {
 	if d.separator != "," {
 		return found
 	}
 	for at, cell := range r.cells {
-		if cell == "" || !slices.Contains(amountColumns, d.columns[at]) {
-			continue
-		}
-		for end := at + 2; end <= len(r.cells) && strings.IndexFunc(r.cells[end-1], unicode.IsDigit) == 0; end++ {
+		for end := at + 2; end <= len(r.cells) && strings.IndexFunc(r.cells[end-1], unicode.IsDigit) == 0 && d.maySplit(r.cells, at); end++ {
 			joined := strings.Join(r.cells[at:end], ",")
-			isAmount, isSame := d.couldBeAmount(joined, cell)
-			if !isAmount || !d.isCommandWithout(r.cells, at+1, end) || !r.isBare(at, end) {
+			mark := d.decimalMarkOf(joined, d.columns[at])
+			if mark == "" {
 				continue
 			}
-			found = doubt{
-				err:     fmt.Errorf("its %s could be %s or %s, since a comma also ends a cell; put the %[1]s in quotes", d.columns[at], cell, joined),
-				inTotal: d.columns[at] == "amount" && !isSame,
+			other := slices.Concat(r.cells[:at+1], r.cells[end:])
+			if !d.isOtherCommand(r, other, at) || !r.isBare(at, end) {
+				continue
 			}
+			format := d.Format
+			if other[at] = joined; d.columns[at] == "amount" {
+				format.DecimalMark = mark
+			}
+			amount, _ := d.amount(d.cell(r.cells, "amount")) // A row with none adds nothing to the sum.
+			otherAmount, _ := format.amount(d.cell(other, "amount"))
+			name := strings.Replace(d.columns[at], ignored, "ignored cell", 1)
+			found = doubt{fmt.Errorf("its %s could be %s or %s, since a comma also ends a cell; put it in quotes", name, cell, joined), amount != otherAmount}
 			if !found.inTotal {
 				return found
 			}
@@ -110,28 +115,38 @@ func (d *decoder) doubtAmounts(r *row) (found doubt) {
 	return found
 }
 
-// couldBeAmount says whether the commas in a text could group digits or mark decimals, and whether it then equals its first part.
-func (f Format) couldBeAmount(joined, first string) (isAmount, isSame bool) {
-	if (Format{DecimalMark: "."}).readings(withoutCurrency(joined)) != nil {
-		return true, false
-	}
-	comma := Format{DecimalMark: ",", Decimals: f.Decimals}
-	if found := comma.readings(withoutCurrency(joined)); f.DecimalMark == "." || found == nil || len(found[0].fraction) > f.decimals() {
-		return false, false
-	}
-	whole, _ := comma.amount(joined) // One that is too large equals nothing.
-	part, _ := f.amount(first)
-	return true, whole == part
-}
-
-// isCommandWithout says that a row is still a command once some of its cells are taken out, and the later ones move up.
-// A date such as 2027-01-05 in the date's column is where it belongs.
-func (d *decoder) isCommandWithout(cells []string, from, to int) bool {
-	if date := d.cell(cells, "date"); date != "" && !isDigits(date) && slices.Index(d.columns, "date") >= from {
+// isOtherCommand says that a row's cells are still a command once some are joined in a column, and that it may pay otherwise.
+func (d *decoder) isOtherCommand(r *row, cells []string, at int) bool {
+	fields, err := d.command(cells)
+	if err != nil {
 		return false
 	}
-	fields, err := d.command(slices.Concat(cells[:from], cells[to:]))
-	return err == nil && check(fields).err == nil
+	other := check(fields)
+	return other.err == nil && (d.columns[at] != ignored || !bytes.Equal(other.data, check(r.fields).data))
+}
+
+// maySplit says that a cell could be the start of a number that is typed with commas. A date such as 2027-01-05 in its column
+// shows that nothing before it has moved. Short accounts stand side by side in every row, so one is doubted only before a memo.
+func (t *table) maySplit(cells []string, at int) bool {
+	if date := t.cell(cells, "date"); cells[at] == "" || date != "" && !isDigits(date) && slices.Index(t.columns, "date") > at {
+		return false
+	}
+	column := t.columns[at]
+	return slices.Contains(amountColumns, column) || column == ignored || isAccount(column) && t.columns[at+1] == "memo"
+}
+
+func isAccount(column string) bool { return column == "from" || column == "to" || column == "account" }
+
+// decimalMarkOf gives the mark under which a text with commas is a number for its column, or none.
+func (f Format) decimalMarkOf(text, column string) string {
+	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
+		return "."
+	}
+	found := Format{DecimalMark: ","}.readings(withoutCurrency(text))
+	if f.DecimalMark == "." || found == nil || len(found[0].fraction) > f.decimals() || isAccount(column) {
+		return ""
+	}
+	return ","
 }
 
 // isBare says that nothing but a comma lies between some neighbouring cells: no quote, and no space.

@@ -20,7 +20,7 @@ type control struct {
 // doubt is why a row could mean something else. The zero value is none.
 type doubt struct {
 	err error
-	// inTotal says that the other meaning has a larger amount, so that a total which matches rules it out.
+	// inTotal says that the other meaning has another amount, so that a total which matches rules it out.
 	inTotal bool
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -33,8 +32,8 @@ The payee may return any payment, and the payer one that the payee collected und
 	command.MarkFlagsMutuallyExclusive("submitter", "read-in")
 	return a.ledgerCommand(command, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
 		account, back := p.number(0, "ACCOUNT"), ledger.Return{Amount: p.amount(2, "AMOUNT")}
-		entry, err := strconv.ParseUint(p.args[1], 10, 64)
-		if submitter == "" && err != nil {
+		entry, isIndex := asIndex(p.args[1])
+		if submitter == "" && !isIndex {
 			p.err = cmp.Or(p.err, usageError("two names may use the reference %q, so say who booked the payment with --submitter", p.args[1]))
 		}
 		if p.err != nil {

@@ -22,3 +22,11 @@ func TestOnlyTheReturnOfAPrunedPaymentNeedsTheArchive(t *testing.T) {
 	s.MustRun("return", "2", "old", "5", "--submitter", "admin")
 	s.wantBalance(2, 100)
 }
+
+func TestAReturnTakesNoPaddedReferenceForAnIndex(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	index := s.field("index", "transfer", "1", "2", "5", "--reference", "another")
+	s.want(2, "--submitter", "return", "2", "000"+index, "5")
+	s.wantBalance(2, 5)
+}

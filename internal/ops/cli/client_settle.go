@@ -43,11 +43,17 @@ func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 		if p.args[0] == "" {
 			p.err = usageError("HOLD is the hold's reference, and cannot be empty")
 		}
-		if index, _ := strconv.ParseUint(p.args[0], 10, 64); strconv.FormatUint(index, 10) == p.args[0] && !*byReference && *placer == "" {
+		if index, isIndex := asIndex(p.args[0]); isIndex && !*byReference && *placer == "" {
 			return ledger.HoldID{Index: index}
 		}
 		return ledger.HoldID{Reference: p.args[0], Placer: *placer}
 	}
+}
+
+// asIndex reads an argument that is an index or a reference. One with a leading zero is a reference.
+func asIndex(word string) (_ uint64, isIndex bool) {
+	index, _ := strconv.ParseUint(word, 10, 64)
+	return index, strconv.FormatUint(index, 10) == word
 }
 
 const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger. If it is the hold's reference, add --by-reference"
