@@ -19,7 +19,7 @@ func TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			objects, s := h.archived(t)
 			a := s.options.Archive
-			s.Keeper.options.Retain = 0 // A node that prunes sets the pack aside instead.
+			s.options.Retain = 0 // A node that prunes sets the pack aside instead.
 			use.Archive = a
 			s.UseArchive(use)
 			testkit.Must(t, s.Sync())

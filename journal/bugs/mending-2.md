@@ -9,6 +9,6 @@
 **Fix.** Entries that no peer gives and that were given up no longer keep a voter from being ready. Its log still does not count as a copy.
 A node with `retain` moves its start past such a pack. An earlier trial pruned there, and so deleted the pack's intact rest. Now the files go to `set-aside/`, by the steps that a snapshot's installation uses. A read error never causes that.
 
-**Test.** `TestALogIsWholeOnceWhatNobodyHasIsGivenUp` in `internal/storage/store`, which was an expected failure, and `TestPruningGoesOnPastADamagedPackOnceItIsGivenUpAndKeepsItsRest` in `internal/retention`, which failed before. It was not run on real processes.
+**Test.** `TestALogIsWholeOnceWhatNobodyHasIsGivenUp` in `internal/storage/store`, which was an expected failure, and `TestPruningGoesOnPastADamagedPackOnceItIsGivenUpAndKeepsItsRest` in `internal/retention`, which failed before. In one run on real processes, the voter was ready a second after the give-up, pruned on, and came back from a kill.
 
-**Cost.** The log that the node had then stays on its disk until an operator deletes it, and the node no longer serves the pack's rest.
+**Cost.** The log that the node had then stays on its disk, under `archive_incomplete`, until an operator takes it away, and the node no longer serves the pack's rest.
