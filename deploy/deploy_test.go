@@ -148,3 +148,13 @@ func TestSystemdAcceptsTheUnits(t *testing.T) {
 		}
 	}
 }
+
+// systemd looks at each path that a unit names before it starts the program, and fails or hangs if that one's server is down.
+func TestNoUnitNamesTheArchivesFolder(t *testing.T) {
+	for _, role := range []string{"voter", "learner"} {
+		unit := read(t, "systemd/tally-"+role+".service")
+		if found := regexp.MustCompile(`(?m)^(\w+=.*/mnt.*|ProtectSystem=strict)$`).FindString(unit); found != "" {
+			t.Errorf("the %s's unit has %s", role, found)
+		}
+	}
+}

@@ -63,6 +63,7 @@ type exposure struct {
 	gate   rules.Gate
 	synced bootRecord // as it was found
 	buf    []byte
+	raised uint64 // the size that this run last wrote to the mark
 }
 
 func openMark(cfg Config) (*mark.Mark, error) {
@@ -113,6 +114,7 @@ func (e *exposure) raise(v View) (bool, error) {
 		if err := e.mark.Write(e.buf); err != nil {
 			return false, err
 		}
+		e.raised = m.Size
 	}
 	return e.gate.Open(), nil
 }

@@ -51,6 +51,7 @@ func (r *Replica) publish(v View) (err error) {
 			return err
 		}
 	}
+	r.cfg.Retention.SetExposed(max(r.exposure.gate.Floor().Size, r.exposure.raised))
 	r.staleness.note(r.View(), &v, r.barriers.request)
 	previous := r.next
 	r.next = make(chan struct{})

@@ -65,7 +65,7 @@ func (r *round) count(at time.Time, size uint64, err error) {
 	}
 }
 
-// checkInTurn checks the newest group and one other. It stays with a group that lacks objects.
+// checkInTurn checks the newest group and one other. It stays with a group that lacks objects, or cannot be read.
 func (k *Keeper) checkInTurn() error {
 	size := k.archivedSize()
 	if size < archive.PackSize {
@@ -77,7 +77,9 @@ func (k *Keeper) checkInTurn() error {
 	}
 	k.checkedAt = time.Now()
 	newest := size - archive.PackSize
-	k.nextCheck += archive.GroupSize
+	if k.checkErr == nil {
+		k.nextCheck += archive.GroupSize
+	}
 	if k.nextCheck/archive.GroupSize >= newest/archive.GroupSize {
 		k.nextCheck = 0
 	}
@@ -96,8 +98,18 @@ func (k *Keeper) checkInTurn() error {
 	}
 	if err == nil {
 		k.vanished = nil
+		err = k.reseal()
 	}
 	return err
+}
+
+// reseal has a voter look for the newest seal. It covers all earlier packs, and without it the archive is no witness and cannot be audited.
+func (k *Keeper) reseal() error {
+	size := k.archived.Load()
+	if _, certified := k.log.Last(); !k.options.Voter || !certified || size == 0 || size < k.log.First() || size > k.log.Size() {
+		return nil
+	}
+	return k.current.Reseal(k.ctx, archiveSource{Store: k.log, keeper: k}, size)
 }
 
 // check checks the group of an index, with what this node has saved again of its gaps.

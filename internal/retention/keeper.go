@@ -33,6 +33,7 @@ type Keeper struct {
 	report     atomic.Pointer[Report]
 	floor      atomic.Uint64
 	agreed     atomic.Uint64
+	exposed    atomic.Uint64
 	archived   atomic.Uint64             // this node has itself found that the archive holds all before this index
 	waiting    atomic.Pointer[time.Time] // since when a call to the archive has made no progress, or nil
 	spoilt     chan uint64               // the starts of packs that a release could not read
@@ -161,6 +162,9 @@ func (k *Keeper) retain() (more bool, err error) {
 		moreSurplus, surplusErr := k.dropSurplus(use, e)
 		more, err = more || moreSurplus, errors.Join(err, surplusErr)
 	}
+	if exposed := k.exposed.Load(); exposed > 0 && exposed < k.log.First() && !k.log.Full() { // A full disk would keep it from ever serving.
+		mayDrop = false
+	}
 	givenUp := !k.options.Thin && (use.GivenUpAt > 0 || len(k.gaps)+len(k.watch.gaps) > 0) // That ends the doubt, but not the loss.
 	if mayDrop || (e.Doubted || givenUp) && use.Archive != nil {
 		moreSkipped, skippedErr := k.reviewSkipped(use, e, mayDrop)
@@ -199,6 +203,10 @@ func (k *Keeper) helps(use Use, lacks bool) bool {
 
 // SetFloor keeps retention from dropping entries at index or above. It is 0 at first.
 func (k *Keeper) SetFloor(index uint64) { k.floor.Store(index) }
+
+// SetExposed says how many entries the node is on record to have served. Until that has reached the log's start, a restart must
+// join the two again, which may take a log that was set aside.
+func (k *Keeper) SetExposed(size uint64) { k.exposed.Store(size) }
 
 // SetAgreed lets the entries before index go to the archive even if they lie above the floor. It never takes that back.
 func (k *Keeper) SetAgreed(index uint64) {

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -158,4 +159,40 @@ func TestARestartForgetsNoLossThatAListingHides(t *testing.T) {
 			}
 		})
 	}
+}
+
+// spoiling is an archive that acknowledges each write of the second pack's part, and stores less.
+type spoiling struct{ *flaky }
+
+func (s spoiling) Put(ctx context.Context, name string, data []byte) error {
+	if strings.Contains(name, "04096.") && !strings.HasSuffix(name, ".head") {
+		data = data[:1]
+	}
+	return s.flaky.Put(ctx, name, data)
+}
+
+func (s spoiling) Create(ctx context.Context, name string, data []byte) error {
+	return s.Put(ctx, name, data)
+}
+
+func TestAWriteThatDoesNotReadBackIsNoCopy(t *testing.T) {
+	t.Parallel()
+	s := forgetfulHistory(100).keeping(t, "a", spoiling{newBucket(t)})
+	s.SetFloor(s.Size())
+	if s.reportArchive(retainAll(s), 0); s.First() > pack || !hasAlarm(s.options, alarmArchiveFailing) {
+		t.Fatalf("%+v; %v", s.Status(), s.options.Alarms.List())
+	}
+}
+
+func TestAVoterSavesVanishedSealsAgain(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		s.options.Voter = true
+		testkit.Must(t, errors.Join(os.RemoveAll(objects.objects("seals")[0]), retainAWhile(s)))
+		if sealed := logtest.Must(s.options.Archive.Newest(t.Context())); sealed.Anchor.Size() != 5*pack {
+			t.Fatalf("%d entries are sealed", sealed.Anchor.Size())
+		}
+	})
 }

@@ -3,11 +3,13 @@ package retention
 import (
 	"context"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 )
 
@@ -16,6 +18,7 @@ type metered struct {
 	*flaky
 	requests atomic.Int64
 	denies   atomic.Bool
+	withheld atomic.Pointer[error] // what it says of the second pack's part, which it still lists
 }
 
 func (m *metered) List(ctx context.Context, dir string) ([]string, error) {
@@ -27,6 +30,9 @@ func (m *metered) List(ctx context.Context, dir string) ([]string, error) {
 
 func (m *metered) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	m.requests.Add(1)
+	if err := m.withheld.Load(); err != nil && strings.Contains(name, "04096.") && !strings.HasSuffix(name, ".head") {
+		return nil, *err
+	}
 	return m.flaky.Get(ctx, name, offset, length)
 }
 
@@ -110,4 +116,25 @@ func TestAnIdleArchiveIsCheckedLessOftenAndALossStillShows(t *testing.T) {
 			t.Error("the loss raises no alarm")
 		}
 	})
+}
+
+func TestAPartThatIsListedButNotGivenRaisesASteadyAlarm(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	for code, answer := range map[string]error{alarmArchiveFailing: errDown, alarmArchiveIncomplete: archive.ErrMissing} {
+		synctest.Test(t, func(t *testing.T) {
+			objects, s := h.pruned(t)
+			objects.withheld.Store(&answer)
+			time.Sleep(time.Minute)
+			for range 120 {
+				if time.Sleep(time.Second); !hasAlarm(s.options, code) {
+					t.Fatalf("%s is not among %v", code, s.options.Alarms.List())
+				}
+			}
+			objects.withheld.Store(nil)
+			if time.Sleep(2 * checkInterval); len(s.options.Alarms.List()) > 0 {
+				t.Fatalf("%v outlasts the fault", s.options.Alarms.List())
+			}
+		})
+	}
 }

@@ -142,3 +142,19 @@ func TestANodeWithNoRetentionSavesWhatWasGivenUpFromALogThatWasSetAside(t *testi
 		})
 	}
 }
+
+func TestALogThatWasSetAsideStaysUntilTheNodeHasServedPastTheSnapshot(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	s := open(t, h.retaining(disk.NewMem(), objects))
+	h.jump(t, s, 30, 4*pack+7)
+	h.fill(t, s)
+	follow(s, 5*pack, false)
+	for _, exposed := range []uint64{2 * pack, s.Size()} {
+		s.SetExposed(exposed)
+		if testkit.Must(t, retainAll(s)); len(setAsideIn(s.options.FS)) > 0 != (exposed < s.First()) {
+			t.Fatalf("with %d entries served, %v is set aside", exposed, setAsideIn(s.options.FS))
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -71,5 +72,21 @@ func TestNoBackupThatARestoreRefusesIsSound(t *testing.T) {
 	}
 	if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Sound {
 		t.Errorf("as it was taken: %+v", r)
+	}
+}
+
+func TestABackupWhoseManifestDescribesAnotherLogIsNotSound(t *testing.T) {
+	b := newBank(10)
+	b.transfers(10, 10)
+	dir, m, err := b.backUp(t, b.folder(t, 0))
+	testkit.Must(t, err)
+	longer, foreign := m, m
+	longer.Size++
+	foreign.Genesis.Nonce[0]++
+	for _, spoilt := range []backup.Manifest{longer, foreign} {
+		testkit.Must(t, os.WriteFile(filepath.Join(dir, "backup.json"), logtest.Must(json.Marshal(spoilt)), 0o600))
+		if r := logtest.Must(audit.Folder(t.Context(), dir, b.options())); r.Verdict != audit.Bad {
+			t.Errorf("%+v", r)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/net/pki"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
@@ -177,4 +178,23 @@ func TestOneVoterBehindTwoAddressesIsOneCopy(t *testing.T) {
 			t.Errorf("%s counts for another seat", m.Seats[answers].Identity)
 		}
 	}
+}
+
+func TestARestoreAsksTheVotersThatHoldTheSeatsByNow(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	learner, taken := c.Learners[0], filepath.Join(t.TempDir(), "backup")
+	c.MustRun("backup", taken, "--config", c.Voters[0].Dir)
+	c.MustRun("open", "1")
+	learner.Stop()
+	learner.Start()
+	learner.AwaitReady() // Its log goes past the backup.
+	learner.Stop()
+	for i, name := range []string{"d", "e"} {
+		newcomer := c.AddNode(name, pki.Voter)
+		newcomer.Start()
+		c.MustRun("replace", c.Voters[i].Name, "--with", newcomer.Address, "--timeout", "60s")
+		c.Voters[i].Kill()
+	}
+	c.MustRun("restore", taken, "--config", learner.Dir, "--overwrite")
 }

@@ -32,6 +32,10 @@ func (to Target) keptIn(m Manifest) (string, error) {
 	if number, keeping := strings.CutPrefix(string(note), keepingNote); keeping {
 		return filepath.Join(aside, filepath.Base(number)), nil
 	}
+	// An earlier try has compared the whole log, and the damage is its own work. With room to spare, the pieces are kept all the same.
+	if to.deleting() && to.checkRoom(Restored{Manifest: m}, 0) != nil {
+		return "", nil
+	}
 	// The other copies are looked for later. This asks what may become of the log if they are there.
 	if retention.Decide(retention.Evidence{Purpose: retention.Requested, Kind: to.oldKind(m), Archive: retention.Bytes}) == retention.Delete {
 		return "", nil

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 
 	"tally/internal/retention"
@@ -88,4 +89,66 @@ func TestAnEarlierReleasesNoteDoesNotSayThatTheOldLogIsGone(t *testing.T) {
 	testkit.WantError(t, n.restore(Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, retention.Wanted) (uint64, error) {
 		return 0, behind
 	}}), behind)
+}
+
+// leaveRoom gives the node's disk so many bytes more than it uses.
+func (n *node) leaveRoom(bytes int64) {
+	for _, text := range contents(n.fs, "/") {
+		bytes += int64(len(text))
+	}
+	n.fs.SetCapacity(bytes)
+}
+
+func TestTheSecondTryOfARestoreNeedsNoRoomForWhatTheFirstLeftInPieces(t *testing.T) {
+	t.Parallel()
+	n, answer := interrupted(t), errors.New("the voter is behind")
+	testkit.Must(t, n.fs.Remove(data+"/head"))
+	n.leaveRoom(1000)
+	to := Target{FS: n.fs, Data: data, HeldFrom: func(context.Context, verify.Membership, retention.Wanted) (uint64, error) { return 0, answer }}
+	testkit.WantError(t, n.restore(to), answer)
+	answer = nil
+	testkit.Must(t, n.restore(to))
+}
+
+func TestARestoreReplacesTheLogOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	n := newNode(t)
+	m := logtest.Must(n.take(nil))
+	n.grow()
+	testkit.Must(t, n.store.Close())
+	n.leaveRoom(0)
+	testkit.Must(t, n.restore(Target{FS: n.fs, Data: data, Overwrite: true}))
+	n.expectRestored(n.fs, data, m)
+}
+
+func TestABackupTakesOverItsFolderOnlyOnceItsWriterIsDead(t *testing.T) {
+	t.Parallel()
+	n := newNode(t)
+	var killed *disk.Mem
+	logtest.Must(n.take(func(_, _ uint64) {
+		if _, err := n.take(nil); err == nil {
+			t.Error("two backups share a folder")
+		}
+		killed = n.fs.Clone()
+	}))
+	_, err := Take(t.Context(), Source{FS: killed, Data: "/other", Genesis: n.Genesis}, copied, nil)
+	testkit.WantMessage(t, err, "is not empty")
+	logtest.Must(Take(t.Context(), Source{FS: killed, Data: data, Genesis: n.Genesis}, copied, nil))
+	logtest.Must(Check(t.Context(), killed, copied, &n.Genesis, nil))
+}
+
+func TestAReadThatTheSystemFailsIsNoDamage(t *testing.T) {
+	t.Parallel()
+	n := newNode(t)
+	logtest.Must(n.take(nil))
+	stale := disktest.Wrap(n.fs)
+	stale.Set(func(op, name string) error {
+		if op == "read" && filepath.Ext(name) == ".seg" {
+			return syscall.ESTALE
+		}
+		return nil
+	})
+	if _, err := Check(t.Context(), stale, copied, nil, nil); err == nil || errors.Is(err, ErrDamaged) {
+		t.Fatalf("got %v", err)
+	}
 }

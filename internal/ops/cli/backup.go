@@ -95,7 +95,7 @@ func (a *app) takeBackup(command *cobra.Command, dir, node, data string, rate in
 	m, err := backup.Take(command.Context(), backup.Source{FS: disk.OS{}, Data: settings.Data, Genesis: genesis, Rate: rate}, dir, progress)
 	_ = finish()
 	if err != nil {
-		return err
+		return orInterrupted(err)
 	}
 	return a.print(backupSummary(dir, m), func(w io.Writer) { fmt.Fprintf(w, "Backed up %s to %s.\n", describeBackup(m), plain(dir)) })
 }
@@ -151,10 +151,10 @@ Entries that the node has and the backup lacks are deleted only once the archive
 			if !risk {
 				target.MayReplace = func(ctx context.Context, m verify.Membership) error { return a.checkOtherVoters(ctx, settings, m) }
 				target.HeldFrom = func(ctx context.Context, m verify.Membership, want retention.Wanted) (uint64, error) {
-					return a.heldByVoters(ctx, party, m, want)
+					return a.heldByVoters(ctx, party, settings.Peers, m, want)
 				}
 			}
-			return a.restore(command, args[0], target)
+			return a.restore(command, args[0], target, settings.Credential)
 		},
 	}
 	command.Flags().StringVar(&node, "config", "", "the node's folder, or its node.json")
@@ -166,10 +166,13 @@ Entries that the node has and the backup lacks are deleted only once the archive
 	return command
 }
 
-func (a *app) restore(command *cobra.Command, dir string, target backup.Target) error {
+func (a *app) restore(command *cobra.Command, dir string, target backup.Target, credential string) error {
 	progress, finish := a.entryProgress("checking")
 	r, err := backup.Restore(command.Context(), dir, target, progress)
 	_ = finish()
+	if !target.DryRun {
+		err = errors.Join(err, backup.HandOver(target.Data, credential))
+	}
 	if err != nil {
 		return backupError(err)
 	}
@@ -198,6 +201,13 @@ func backupError(err error) error {
 		return fmt.Errorf("%w\nMake the archive reachable, or use a backup that has those entries. If the log is beyond use, add --risk-data-loss", err)
 	case errors.Is(err, backup.ErrDamaged):
 		return withExit(exitUnhealthy, err)
+	}
+	return orInterrupted(err)
+}
+
+func orInterrupted(err error) error {
+	if errors.Is(err, context.Canceled) {
+		return withExit(exitUnavailable, fmt.Errorf("it was interrupted; run it again: %w", err))
 	}
 	return err
 }

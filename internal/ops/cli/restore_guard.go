@@ -22,6 +22,7 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 	}
 	o := connection{Party: party}.operator()
 	defer o.Close()
+	membership = o.NewestMembership(ctx, membership, node.Peers, a.timeout)
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
 	if err = o.AwaitOthersVoting(ctx, membership, own.Name); err == nil {
@@ -32,9 +33,10 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 }
 
 // heldByVoters returns the index from which two other voters have just read some entries.
-func (a *app) heldByVoters(ctx context.Context, party config.Party, membership verify.Membership, want retention.Wanted) (uint64, error) {
+func (a *app) heldByVoters(ctx context.Context, party config.Party, peers []string, membership verify.Membership, want retention.Wanted) (uint64, error) {
 	o := connection{Party: party}.operator()
 	defer o.Close()
+	membership = o.NewestMembership(ctx, membership, peers, a.timeout)
 	first, err := o.AwaitHolders(ctx, membership, party.Credentials.Identity().Name, want, a.timeout)
 	if first == retention.NoVoters {
 		return 0, orUnavailable(fmt.Errorf("this node's log goes past the backup, and may hold the only copy of those entries, so nothing was changed: %w\n"+

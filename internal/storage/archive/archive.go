@@ -99,7 +99,7 @@ type Archive struct {
 	partCounts *lru.Cache[uint64, int]      // of the packs that Check has seen with several
 	foundGone  *lru.Cache[uint64, struct{}] // the packs that a request has shown to lack an object, until a check finds them
 	turns      *lru.Cache[[3]uint64, int]   // for a range of packs, the one whose head Check has read last
-	spoiltHead atomic.Pointer[uint64]       // the pack whose head Check has found damaged, until it reads well again
+	failing    atomic.Pointer[uint64]       // the pack that Check could not read, until it reads well again
 }
 
 // Open returns the archive at a folder or at s3://BUCKET/PREFIX?region=REGION&endpoint=URL.

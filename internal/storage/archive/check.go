@@ -123,8 +123,8 @@ func eachPack(packs []uint64, check func(pack uint64) error) error {
 	return nil
 }
 
-// checkGroup checks some packs of one group, and returns its listing. That does not say how many parts a pack should have.
-// So one pack in turn is compared with its head, and the others with the last listing.
+// checkGroup checks some packs of one group, and returns its listing. That does not say how many parts a pack should have,
+// and may show what is gone or cannot be read. So one pack in turn is asked for each object, and the others are compared with the last listing.
 func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges) (names []string, err error) {
 	packs := except.without(from, to)
 	if len(packs) == 0 {
@@ -136,11 +136,16 @@ func (a *Archive) checkGroup(ctx context.Context, from, to uint64, except ranges
 	if err := a.checkCounts(ctx, names, packs); err != nil {
 		return nil, err
 	}
-	pack, spoilt := a.packInTurn(packs), a.spoiltHead.Load()
-	if spoilt != nil && slices.Contains(packs, *spoilt) {
-		pack = *spoilt
+	pack, failing := a.packInTurn(packs), a.failing.Load()
+	if failing != nil && slices.Contains(packs, *failing) {
+		pack = *failing
 	}
-	return names, a.checkHead(ctx, pack, names)
+	if err = a.checkHead(ctx, pack, nil); err != nil {
+		a.failing.Store(&pack)
+	} else if failing != nil && *failing == pack {
+		a.failing.CompareAndSwap(failing, nil)
+	}
+	return names, err
 }
 
 // packInTurn gives each of some packs once before it gives any again.
@@ -174,13 +179,10 @@ func (a *Archive) checkHead(ctx context.Context, pack uint64, names []string) er
 	if errors.Is(err, ErrMissing) {
 		return vanished(pack, a.headName(pack))
 	} else if lost(err) || unusable(err) && !a.objects.Remote() { // A server's errors are no ground to give a pack up.
-		a.spoiltHead.Store(&pack)
+		a.failing.Store(&pack)
 		return vanished(pack, a.headName(pack))
 	} else if err != nil {
 		return err
-	}
-	if spoilt := a.spoiltHead.Load(); spoilt != nil && *spoilt == pack {
-		a.spoiltHead.CompareAndSwap(spoilt, nil)
 	}
 	a.partCounts.Remove(pack) // A listing may have counted files that are no part of it.
 	a.noteParts(pack, len(t.parts))

@@ -111,3 +111,22 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 	}
 	return a.ensure(ctx, name, s.encode(), nil)
 }
+
+// Reseal seals the packs before a size again, which were saved before, if no seal covers them any more.
+func (a *Archive) Reseal(ctx context.Context, source Source, size uint64) error {
+	if there, err := a.exists(ctx, a.name("seals", size)); there || err != nil {
+		return err
+	} else if newest, err := a.Newest(ctx); err == nil && newest.Anchor.Size() >= size {
+		return nil
+	}
+	anchor, err := source.Anchor(size)
+	if err != nil {
+		return err
+	}
+	if _, err := a.confirm(ctx, anchor); unusable(err) { // A check reports that, unless the pack was given up.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return a.saveSeal(ctx, source, anchor)
+}

@@ -146,3 +146,50 @@ func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
 	voter.AwaitCleared("snapshot_unjoined")
 	awaitServed(c, voter, 7)
 }
+
+// forkInsideALostPack puts the voters back to copies while the learner is stopped, and gives up the pack in which their logs part.
+func forkInsideALostPack(t *testing.T, takeCopy func(*testcluster.Node) (putBack func()), goOn func(*testcluster.Cluster)) (*testcluster.Cluster, *testcluster.Node) {
+	c, place := startArchiving(t)
+	learner, putBack := c.Learners[0], map[string]func(){}
+	restart := func(meanwhile func(*testcluster.Node)) {
+		for _, n := range c.Voters {
+			n.Stop()
+		}
+		for _, n := range c.Voters {
+			meanwhile(n)
+		}
+		for _, n := range c.Voters {
+			n.Start()
+		}
+	}
+	restart(func(n *testcluster.Node) { putBack[n.Name] = takeCopy(n) })
+	learner.Stop()
+	c.Fill(100, 100)
+	learner.Start()
+	learner.AwaitReady()
+	learner.Stop()
+	restart(func(n *testcluster.Node) { putBack[n.Name]() })
+	goOn(c)
+	c.Prune(2*archive.PackSize, c.Voters...)
+	restart(func(*testcluster.Node) { losePacks(t, place, 0, 1) })
+	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(archive.PackSize))
+	learner.Start()
+	return c, learner
+}
+
+// Voters that were put back to older disks change their keys before they go on, and those certificates are never pruned.
+func TestALearnerSeesAForkOfRestoredVotersInsideThePackThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	_, learner := forkInsideALostPack(t, func(n *testcluster.Node) func() {
+		copied := filepath.Join(t.TempDir(), "copy")
+		testkit.Must(t, os.CopyFS(copied, os.DirFS(n.DataDir)))
+		return func() {
+			n.LoseMark()
+			testkit.Must(t, os.RemoveAll(n.DataDir))
+			testkit.Must(t, os.Rename(copied, n.DataDir))
+		}
+	}, func(c *testcluster.Cluster) {
+		c.MustRun("resume", "--never-restored", "--no-witnesses", "--old-host-off", "--timeout", "60s")
+	})
+	learner.AwaitOwnAlarm("conflict")
+}

@@ -66,7 +66,12 @@ func parseRecord(s Subtree, record []byte) (_ Node, sound bool) {
 
 // Read is a Source.
 func (f Files) Read(_ context.Context, first Subtree, count int) ([]Node, error) {
-	r := reader{files: f, blocks: map[int]block{}}
+	return f.readWith(nil, first, count)
+}
+
+// readWith takes the holes as given, unless they are nil.
+func (f Files) readWith(holes map[Subtree]Node, first Subtree, count int) ([]Node, error) {
+	r := reader{files: f, blocks: map[int]block{}, holes: holes}
 	return Each(first, count, r.node)
 }
 
@@ -100,7 +105,7 @@ func (r *reader) node(s Subtree) (Node, error) {
 		}
 	}
 	if r.holes == nil {
-		r.holes = r.files.holes()
+		r.holes, _ = r.files.holes() // What cannot be read is unknown.
 	}
 	if n, known := r.holes[s]; known {
 		return n, nil
@@ -154,21 +159,24 @@ func (f Files) sync(height int) error {
 }
 
 // holes are the subtrees whose own roots are proved, and nothing below them. Other packs' proofs need no more.
-func (f Files) holes() map[Subtree]Node {
+func (f Files) holes() (map[Subtree]Node, error) {
 	holes := map[Subtree]Node{}
-	raw, _ := disk.ReadFile(f.FS, filepath.Join(f.Dir, holesName)) // What cannot be read is unknown.
+	raw, err := disk.ReadFile(f.FS, filepath.Join(f.Dir, holesName))
+	if err != nil && !disk.IsLost(err) {
+		return holes, err
+	}
 	for r := wire.NewReader(raw); r.Len() > 0 && r.Err() == nil; {
 		s := Subtree{int(r.U8()), r.U64()}
 		if n, sound := parseRecord(s, r.Raw(recordSize)); sound {
 			holes[s] = n
 		}
 	}
-	return holes
+	return holes, nil
 }
 
-func (f Files) writeHoles(holes map[Subtree]Node) error {
+func (f Files) writeHoles(stored, holes map[Subtree]Node) error {
 	path := filepath.Join(f.Dir, holesName)
-	if maps.Equal(holes, f.holes()) {
+	if maps.Equal(holes, stored) {
 		return nil
 	} else if len(holes) == 0 {
 		if err := f.FS.Remove(path); !errors.Is(err, fs.ErrNotExist) {

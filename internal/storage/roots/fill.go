@@ -31,7 +31,11 @@ type Filler struct {
 // Fill takes one pass through all whole packs below the trees of entries and results, but for those that earlier passes
 // have found stored. It returns the holes, in order: the subtrees whose packs' roots no source has.
 func (f *Filler) Fill(ctx context.Context, entries, results verify.Frontier, sources []Source) ([]Subtree, error) {
-	p := pass{Filler: f, ctx: ctx, sources: append([]Source{f.Files.Read}, sources...), found: map[Subtree]Node{}, changed: map[int]bool{}}
+	stored, unread := f.Files.holes() // Once, so that no read error hides a hole from the pass that replaces them.
+	own := func(_ context.Context, first Subtree, count int) ([]Node, error) {
+		return f.Files.readWith(stored, first, count)
+	}
+	p := pass{Filler: f, ctx: ctx, sources: append([]Source{own}, sources...), found: map[Subtree]Node{}, changed: map[int]bool{}}
 	packs, first := entries.Size()>>PackLevel, uint64(0)
 	for i := 0; first < packs; i++ {
 		height := bits.Len64(packs-first) - 1
@@ -41,10 +45,10 @@ func (f *Filler) Fill(ctx context.Context, entries, results verify.Frontier, sou
 	for height := range p.changed {
 		p.fail(f.Files.sync(height))
 	}
-	if p.fail(ctx.Err()); p.err != nil { // The holes that this pass found may only show where it stopped.
+	if p.fail(errors.Join(unread, ctx.Err())); p.err != nil { // The holes that this pass found may only show where it stopped.
 		return nil, p.err
 	}
-	if err := f.Files.writeHoles(p.found); err != nil {
+	if err := f.Files.writeHoles(stored, p.found); err != nil {
 		return nil, err
 	}
 	f.checked, f.holes = packs, p.found

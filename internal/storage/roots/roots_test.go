@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -109,6 +110,10 @@ func TestAHoleIsNamedHidesNoOtherPackAndIsFilledLater(t *testing.T) {
 	if err != nil || !slices.Equal(holes, lost) {
 		t.Fatalf("the holes are %v: %v", holes, err)
 	}
+	h.mustBeIn(t, filler.Files, lost...)
+	unreadable := disktest.Wrap(filler.Files.FS)
+	unreadable.Set(disktest.Failing("read", holesName))
+	_, _ = h.fill(t, &Filler{Files: Files{unreadable, filler.Files.Dir}}, packs) // A read error that passes costs no root.
 	h.mustBeIn(t, filler.Files, lost...)
 	if holes, err = h.fill(t, &Filler{Files: filler.Files}, packs); err != nil || !slices.Equal(holes, lost) {
 		t.Fatalf("after a restart with no source, the holes are %v: %v", holes, err)

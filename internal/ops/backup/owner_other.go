@@ -1,0 +1,6 @@
+//go:build !unix
+
+package backup
+
+// HandOver has nothing to do where there is no root.
+func HandOver(_, _ string) error { return nil }

@@ -1,0 +1,34 @@
+package operator
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tally/verify"
+)
+
+// NewestMembership asks the voters that a stopped node knows, and its peers, who holds the seats by now. Each answer is proved from the genesis.
+// It takes the role of a node or a watcher.
+func (o *Operator) NewestMembership(ctx context.Context, known verify.Membership, peers []string, patience time.Duration) verify.Membership {
+	addresses := slices.Clone(peers)
+	for _, seat := range known.Seats {
+		addresses = append(addresses, seat.Address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(patience, answerTimeout(ctx)))
+	defer cancel()
+	witnesses := make([]Witness, len(addresses))
+	var asking sync.WaitGroup
+	for i, address := range addresses {
+		witnesses[i].Address = address
+		asking.Go(func() { o.testimony(ctx, &witnesses[i], nil, false) })
+	}
+	asking.Wait()
+	for _, w := range witnesses {
+		if w.Err == nil && w.history != nil && w.history.Membership().Epoch > known.Epoch {
+			known = w.history.Membership()
+		}
+	}
+	return known
+}
