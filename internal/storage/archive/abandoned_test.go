@@ -32,3 +32,16 @@ func TestASuccessorPassesOverTheSealsOfWhatItAbandoned(t *testing.T) {
 		t.Errorf("a seal that the ancestor never signed gave %v", err)
 	}
 }
+
+func TestANodeThatWasLeftBehindReplacesNoSealOfTheSuccessor(t *testing.T) {
+	folder, old := t.TempDir(), logtest.New("abandoned")
+	old.Fill(pack + 1) // Both have this pack, so only their seals differ.
+	successor := old.Successor()
+	successor.Fill(1)
+	theirs := logtest.Must(archive.Open(folder, successor.Genesis))
+	save(t, theirs, sourceOf(successor), 0, pack)
+	_, err := logtest.Must(archive.Open(folder, old.Genesis)).Save(t.Context(), sourceOf(old), 0, pack)
+	if sealer := logtest.Must(theirs.Newest(t.Context())).Certificate.Cluster; !errors.Is(err, archive.ErrConflict) || sealer != successor.Genesis.ID() {
+		t.Errorf("the seal is of cluster %v, after a save that gave %v", sealer, err)
+	}
+}

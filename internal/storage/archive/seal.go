@@ -15,6 +15,9 @@ const (
 	maxSealSize = 64 << 20
 )
 
+// errForeignSeal is an intact seal of an unknown cluster. That may be a successor which has left this node behind.
+var errForeignSeal = errors.New("it is of another cluster")
+
 // Seal proves from the genesis that a prefix of the log is certified. Nodes hold different
 // certificates, so their seals of one size differ, and any of them will do.
 type Seal struct {
@@ -78,7 +81,9 @@ func (a *Archive) readSeal(ctx context.Context, known *verify.History, prefix ve
 	}
 	s, err := parseSeal(raw)
 	if err == nil {
-		known, err = s.check(known, prefix)
+		if known, err = s.check(known, prefix); err != nil && !a.history.Descends(s.Certificate.Cluster) {
+			err = fmt.Errorf("%w: %w", errForeignSeal, err)
+		}
 	}
 	if err != nil {
 		return Seal{}, nil, damaged(name, err)
@@ -105,9 +110,13 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 		if err := a.objects.Create(ctx, name, s.encode()); !errors.Is(err, bucket.ErrExists) {
 			return err
 		}
-		if theirs, _, err := a.readSeal(ctx, a.history, anchor.Entries); err == nil {
+		var theirs Seal
+		if theirs, _, found = a.readSeal(ctx, a.history, anchor.Entries); found == nil {
 			s = theirs
 		}
+	}
+	if errors.Is(found, errForeignSeal) {
+		return fmt.Errorf("%w in %s, which another cluster has sealed; if that is no successor which this node must join, move it away", ErrConflict, name)
 	}
 	return a.ensure(ctx, name, s.encode(), nil)
 }
