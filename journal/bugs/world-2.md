@@ -8,6 +8,6 @@
 
 **Fix.** The units name no archive, and use `ProtectSystem=full`.
 
-**Test.** `TestNoUnitNamesTheArchivesFolder` in `deploy`, which only reads the units.
+**Test.** `TestNoUnitNamesTheArchivesFolder` in `deploy`, which only reads the units. The tester's script has not been run on the fix, for want of cgroup2.
 
 **Cost.** A node may write wherever its user may, outside `/usr`, `/boot`, `/etc` and the homes.
