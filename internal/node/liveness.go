@@ -41,9 +41,6 @@ func (l *liveness) stuck() string {
 		return fmt.Sprintf("a part of this node has not answered for %v", time.Since(*asked).Round(time.Second))
 	}
 	status := l.latest.Load()
-	if sync := time.Duration(status.GetVoter().GetSyncMs()) * time.Millisecond; sync > stuckAfter {
-		return fmt.Sprintf("a sync of the disk takes %v", sync.Round(time.Second))
-	}
 	for _, alarm := range status.GetAlarms() {
 		if limit, listed := stuckAlarms[alarm.GetCode()]; listed && status.GetClockMs()-alarm.GetSinceMs() > limit.Milliseconds() {
 			return alarm.GetDetail()

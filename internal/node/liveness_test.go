@@ -31,7 +31,7 @@ func TestLivenessFailsOnlyWhileTheNodesOwnWorkStandsStill(t *testing.T) {
 		time.Sleep(stuckAfter + time.Second)
 		expect("has not answered")
 		statuses <- &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{SyncMs: 40_000}}
-		expect("sync of the disk")
+		expect("") // That includes the wait for a notary. A hung disk raises disk_stuck.
 		statuses <- &tallyv1.NodeStatus{ClockMs: 60_000, Alarms: []*tallyv1.Alarm{{Code: "machine_stuck", Detail: "Apply hangs"}}}
 		expect("Apply hangs")
 		statuses <- &tallyv1.NodeStatus{ClockMs: 21_000, Alarms: []*tallyv1.Alarm{{Code: "disk_stuck", Detail: "a sync hangs"}}}
