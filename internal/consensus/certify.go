@@ -211,6 +211,7 @@ func (c *Core) commit(top *link, cert verify.Certificate, commit Commit) {
 	assert(cert.Signatures[0].Seat != cert.Signatures[1].Seat, "R6: a certificate has the signatures of two seats")
 	c.assertExtends(top)
 	c.write(Certified{position.Of(cert.Tail), cert.Chain, cert.Signatures})
+	c.guard.NoteCertified(cert)
 	c.rebase(top)
 	commit.Placed = c.place()
 	c.window.forget(top.tail.Forgotten)

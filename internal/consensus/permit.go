@@ -28,10 +28,16 @@ func (p Permit) names(seat int) bool { return p.Keys[seat] != verify.PublicKey{}
 // ErrPermit refuses a permit that was made for a process or a membership that has since gone.
 var ErrPermit = errors.New("the permit is for another process or membership")
 
+// ErrVetoed refuses a permit whose word a witness has shown to be false.
+var ErrVetoed = errors.New("a notary, a learner or the archive holds a certificate that the named disks never held, so they are not current")
+
 // Resume takes a permit in place of any earlier one.
 func (c *Core) Resume(p Permit) error {
 	if !c.voting() || p.ID == 0 || p.Epoch != c.members.Epoch || p.Keys[c.me] != c.key {
 		return ErrPermit
+	}
+	if c.guard.Vetoes(p.Keys) {
+		return ErrVetoed
 	}
 	c.takePermit(p)
 	return nil
@@ -49,7 +55,7 @@ func (c *Core) startUnattended() {
 	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.Stranded() {
 		return
 	}
-	if c.permit.unattended && c.guard.Veto() != nil {
+	if c.permit.unattended && (c.guard.Veto() != nil || c.guard.Lost()) {
 		c.permit = Permit{}
 	}
 	if keys, may := c.guard.MayStartUnattended(); may && (!c.permit.unattended || keys != c.permit.Keys) {
@@ -86,7 +92,7 @@ const noRequest verify.Generation = math.MaxUint64
 // from the wrong folder is listed, the true folder is a lost one. So a process asks only on an operator's word, or while both peers
 // are proven and have answered this very process: an older status may be that of a voter that has since made the same mistake.
 func (c *Core) request() verify.Generation {
-	if c.proven() {
+	if c.proven() || c.permit.ID == 0 && c.guard.BehindWitness() {
 		return noRequest
 	}
 	answered := 0

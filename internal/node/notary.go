@@ -19,11 +19,14 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
 	"tally/internal/base/wait"
+	"tally/internal/base/wire"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	"tally/internal/notary"
 	"tally/internal/notary/registry"
 	"tally/internal/notary/remote"
 	"tally/internal/storage/disk"
+	"tally/verify"
 )
 
 // serveAsNotary is the whole life of a notary, and leaves nothing open.
@@ -45,6 +48,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	}
 	n.Keeper.Seeds = slices.Concat(n.notedVoters(), n.Keeper.Seeds)
 	server := &remote.Server{Registry: records}
+	server.Refuse(errStarting)
 	n.transport.Handle(transport.Notary, server.Serve)
 	web := n.notaryRoutes(server)
 	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "listening", n.listening, "cluster", n.Genesis.ID().String(), "version", version.String())
@@ -65,23 +69,22 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-// ownRevocation keeps a notary that has been replaced and revoked from vouching for an old copy of its voter, which knows of neither.
-func (n *node) ownRevocation() error {
-	if problem := n.Credentials.Status().Problem; errors.Is(problem, pki.ErrRevoked) {
-		return problem
-	}
-	return nil
-}
+var errStarting = errors.New("this notary has just started, and first asks the voters whether it is revoked")
 
 // followTrust keeps a notary's credential, revocations and CAs current. It has no log, so it asks the voters for proofs.
+// One that has been replaced and revoked answers nobody, or it would vouch for an old copy of its voter, which knows of neither.
 func (n *node) followTrust(ctx context.Context, server *remote.Server) error {
 	const patience = 3 * time.Second
+	asking, cancel := context.WithTimeout(ctx, patience/2)
+	n.Keeper.AskAll(asking)
+	cancel()
 	for refusals := (refusalLog{}); ctx.Err() == nil; wait.Sleep(ctx, pki.ReloadInterval) {
-		server.Refuse(n.ownRevocation())
+		server.Refuse(n.Credentials.Status().Revoked)
 		n.checkEdge(refusals)
 		asking, cancel := context.WithTimeout(ctx, patience)
 		err := n.Keeper.Refresh(asking) // tally status shows a notary whose trust is old, or whose certificate nears its end.
 		cancel()
+		server.Refuse(n.Credentials.Status().Revoked)
 		if voters := n.Keeper.Voters(); err == nil && !slices.Equal(voters, n.notedVoters()) {
 			_ = disk.WriteFile(n.FS, filepath.Join(n.Settings.Data, votersFile), []byte(strings.Join(voters, "\n"))) // The next round tries again.
 		}
@@ -102,10 +105,17 @@ func (n *node) notaryRoutes(server *remote.Server) http.Handler {
 		Status: func() *tallyv1.NodeStatus {
 			s, work := n.processStatus(), server.Registry.Status()
 			s.Notary = &tallyv1.NotaryStatus{Voters: server.Voters(), Requests: work.Requests, Syncs: work.Syncs, SyncSeconds: work.SyncTime.Seconds()}
+			own := server.Registry.Glance(n.Genesis.ID())
+			s.Notary.Id, s.Notary.Certificate = own.Notary[:], certified(own.Certified)
 			mendText(s.ProtoReflect())
 			return s
 		},
-		NotReady: func() string { return "" },
+		NotReady: func() string {
+			if cause := server.Refusal(); cause != nil {
+				return cause.Error()
+			}
+			return ""
+		},
 		Stuck: func() string {
 			if busy := server.Registry.Status().Busy; busy > stuckAfter {
 				return fmt.Sprintf("a sync of the disk takes %v", busy.Round(time.Second))
@@ -122,4 +132,10 @@ func (n *node) notaryRoutes(server *remote.Server) http.Handler {
 	operations.Register(rpc, mux)
 	api.Mount(mux, rpc)
 	return limits.Guard(mux)
+}
+
+// certified encodes a notary's certificate for a status, which has no bytes for none.
+func certified(c verify.Certificate) (w wire.Writer) {
+	notary.PutCertified(&w, c)
+	return w
 }

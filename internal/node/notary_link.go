@@ -25,13 +25,15 @@ import (
 	"tally/verify"
 )
 
-// notaryLink keeps a voter connected to the notary that is appointed for it. The client is always that of the book's address.
+// notaryLink keeps a voter connected to the notary that is appointed for it. The client is always that of the book's appointment.
 type notaryLink struct {
 	node   *node
 	client atomic.Pointer[remote.Client] // nil while there is no notary
+	asked  atomic.Bool                   // its peers, whether the log lists a later one
 
 	mu   sync.Mutex // held from a change of the book until the voter has the new client
 	book *appointment.Book
+	whom *appointment.Identity // the client calls
 }
 
 // openNotaryLink comes after the replica opens, and before the voter does.
@@ -45,9 +47,28 @@ func (n *node) openNotaryLink() (_ *notaryLink, err error) {
 	}
 	_, _ = l.book.Reconcile(n.replica.Facts()) // run tries again.
 	if address := l.book.Address(); address != "" {
-		l.client.Store(remote.NewClient(n.transport, address))
+		l.connect()
+		if n.Settings.Notary != "" && n.Settings.Notary != address {
+			n.Logger.Warn("the settings name only a voter's first notary, and this one has had another since; change it with tally notary replace", "notary", address, "setting", n.Settings.Notary)
+		}
 	}
 	return l, nil
+}
+
+var errPeersNotAsked = errors.New("this voter first asks its peers which notary it has")
+
+// connect makes the client for the book's appointment.
+func (l *notaryLink) connect() *remote.Client {
+	whom := l.book.Notary()
+	client := remote.NewClient(l.node.transport, l.book.Address(), l.node.Genesis.ID(), func(name string, i notary.Introduction, r notary.Request) error {
+		if r.Opens() && !l.asked.Load() { // A wiped or restored folder may know only a notary that was replaced.
+			return errPeersNotAsked
+		}
+		return whom.Vet(name, i, r)
+	})
+	l.whom = whom
+	l.client.Store(client)
+	return client
 }
 
 // allowed reports whether every node's build knows notaries.
@@ -75,8 +96,12 @@ func (l *notaryLink) run(ctx context.Context) error {
 		}
 	})
 	probing.Go(func() {
+		if l.client.Load() != nil {
+			l.askPeers(ctx)
+		}
+		l.asked.Store(true)
 		for wait.Sleep(ctx, time.Second) {
-			if client := l.client.Load(); client != nil && client.Status().Problem != nil {
+			if client := l.client.Load(); client != nil && cmp.Or(client.Status().Problem, l.node.voter.Status().Notary.Err) != nil {
 				l.askPeers(ctx)
 			}
 		}
@@ -95,7 +120,7 @@ func (l *notaryLink) run(ctx context.Context) error {
 	return nil
 }
 
-// askPeers finds a later notary than the silent one. A voter copies no log while it waits for a notary at its start.
+// askPeers finds a later notary than the book's. A voter copies no log while it waits for a notary at its start.
 func (l *notaryLink) askPeers(ctx context.Context) {
 	n := l.node
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
@@ -157,13 +182,11 @@ func isProven(s voter.Status) bool { return s.Seat >= 0 && s.Seats[s.Seat].Prove
 
 func (l *notaryLink) follow() {
 	address, old := l.book.Address(), l.client.Load()
-	if address == "" || old != nil && old.Status().Address == address {
+	if l.book.Notary() == l.whom {
 		return
 	}
 	l.node.Logger.Info("this voter has a new notary", "address", address)
-	client := remote.NewClient(l.node.transport, address)
-	l.client.Store(client)
-	l.node.voter.SetNotary(client)
+	l.node.voter.SetNotary(l.connect())
 	if old != nil {
 		old.Close()
 	}
@@ -183,7 +206,11 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 	s := client.Status()
 	link := &tallyv1.NotaryLink{
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
-		Vouches: s.ID != notary.ID{} && voting.Notary.ID == s.ID && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
+		Vouches:  s.Notary != notary.ID{} && voting.Notary.ID == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
+		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(s.Certified),
+	}
+	if voting.Notary.ID != (notary.ID{}) {
+		link.BoundTo = voting.Notary.ID[:]
 	}
 	if problem := cmp.Or(s.Problem, voting.Notary.Err); problem != nil {
 		link.Problem = problem.Error()
@@ -199,22 +226,25 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 	if !c.notary.allowed() {
 		return connect.NewError(connect.CodeFailedPrecondition, "the cluster still runs under the previous release's rules; give the notaries to tally upgrade finish")
 	}
-	trial := remote.NewClient(c.transport, address)
+	trial := remote.NewClient(c.transport, address, c.Genesis.ID(), nil)
 	defer trial.Close()
 	if err := trial.Probe(ctx); err != nil {
 		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", err)
 	}
 	if !request.GetForPermit() {
-		if err := c.takeTurn(ctx, trial.Status().ID); err != nil {
+		if err := c.takeTurn(ctx, trial.Status().Notary); err != nil {
 			return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since %v", err)
 		}
 	}
 	c.Logger.Info("asked to use another notary", "by", pki.IdentityFrom(ctx).Name, "address", address)
-	return refusal(ctx, c.notary.change(func() error { return c.notary.book.Appoint(address, time.Now()) }))
+	return refusal(ctx, c.notary.change(func() error { return c.notary.book.Appoint(address, trial.Status().Name, time.Now()) }))
 }
 
 // takeTurn fails unless both other voters go on voting while this one changes its notary.
 func (c voterControl) takeTurn(ctx context.Context, next notary.ID) error {
+	if c.voter.Status().Notary.ID == next {
+		return nil // The notary has only moved, so the key stays, and no new epoch would end the turn.
+	}
 	// The turn is read first, so that the check comes after whatever has ended the last one.
 	view := c.replica.View()
 	turn, taken := appointment.TakeTurn(view.Facts, c.name, view.Trust.History().Membership().Epoch, view.Certificate.Time)
@@ -222,8 +252,6 @@ func (c voterControl) takeTurn(ctx context.Context, next notary.ID) error {
 		return err
 	}
 	switch s := c.voter.Status(); {
-	case s.Notary.ID == next:
-		return nil // The notary has only moved, so the key stays, and no new epoch would end the turn.
 	case s.Seat < 0 || !s.Seats[s.Seat].Signs():
 		return nil // It can log nothing, and need not: no peer passes that check meanwhile.
 	case taken != nil:

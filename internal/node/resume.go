@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,13 +73,16 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 }
 
 // attend gives the node its part in roll calls. It comes just before the node listens.
-func (n *node) attend() {
+func (n *node) attend() (err error) {
 	if n.isVoter() {
-		n.register = witness.Open(n.replica, n.FS, n.Settings.Data, n.Logger)
+		if n.register, err = witness.Open(n.replica, n.FS, n.Settings.Data, n.Logger); err != nil {
+			return err
+		}
 	} else {
 		n.memory = witness.Remember(n.replica, n.FS, n.Settings.Data, n.Logger)
 	}
 	n.feed.Attend(n.register, n.memory)
+	return nil
 }
 
 const (
@@ -110,12 +114,17 @@ func (n *node) hearArchive(ctx context.Context) error {
 		if !n.store.HasArchive() {
 			return false
 		}
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		asking, hangUp := context.WithCancel(ctx)
+		defer hangUp()
 		if voting := n.voter.Status(); voting.Notary.Used && !isProven(voting) {
 			done := sync.OnceFunc(n.voter.AwaitAnswer())
 			defer done()
 			defer time.AfterFunc(archivePatience, done).Stop()
+			watching.Go(func() { n.onceNetworkIsUp(asking, hangUp) })
 		}
-		sealed, err := n.store.NewestArchived(ctx)
+		sealed, err := n.store.NewestArchived(asking)
 		if err == nil && sealed.History != nil && n.sharesHistory(sealed.History) {
 			n.archived.Store(&sealed)
 			n.voter.Hear(sealed.Certificate, sealed.History)
@@ -123,6 +132,20 @@ func (n *node) hearArchive(ctx context.Context) error {
 		return err == nil
 	})
 	return nil
+}
+
+// onceNetworkIsUp acts when both peers are heard after one was not, unless ctx ends first.
+// The wait for witnesses counts from then, and a call that began earlier may hang for longer than that.
+func (n *node) onceNetworkIsUp(ctx context.Context, act func()) {
+	for wasDown := false; ctx.Err() == nil; wait.Sleep(ctx, hearEvery) {
+		seats := n.voter.Status().Seats
+		down := slices.ContainsFunc(seats[:], func(s consensus.SeatReport) bool { return !s.Heard })
+		if wasDown && !down {
+			act()
+			return
+		}
+		wasDown = down
+	}
 }
 
 // inEachStandstill asks whenever the newest certificate has stood for a while, and again until there is an answer.

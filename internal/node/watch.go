@@ -50,7 +50,8 @@ func checkCredential(alarms *alarm.Board, name string, status pki.Status, now ti
 		}
 	}
 	remedy := "Copy a valid credential.pem and the current ca.pem to this node. It needs no restart."
-	if errors.Is(status.Problem, pki.ErrRevoked) {
+	if status.Revoked != nil {
+		status.Problem = status.Revoked
 		remedy = "Switch this node off. To bring it back, delete its credential.pem, and then invite it and join again, or issue it a new one."
 	}
 	set("credential_unusable", status.Problem != nil, fmt.Sprint(status.Problem), remedy)

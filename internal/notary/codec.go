@@ -1,8 +1,11 @@
 package notary
 
-import "tally/internal/base/wire"
+import (
+	"tally/internal/base/wire"
+	"tally/verify"
+)
 
-// version is that of a request and of an answer.
+// version is that of a request, an answer and an introduction.
 const version = 1
 
 // Append appends the request's encoding.
@@ -15,6 +18,7 @@ func (r Request) Append(dst []byte) []byte {
 	for _, d := range r.From {
 		d.Put(&w)
 	}
+	PutCertified(&w, r.Certified)
 	return w
 }
 
@@ -31,6 +35,7 @@ func ParseRequest(raw []byte) (request Request, _ error) {
 	if len(request.From) > MaxFrom {
 		r.Fail("a request to a notary has %d earlier digests, and may have %d", len(request.From), MaxFrom)
 	}
+	request.Certified = ReadCertified(r)
 	return request, r.Done()
 }
 
@@ -53,6 +58,43 @@ func ParseAnswer(raw []byte) (a Answer, _ error) {
 		r.Fail("a notary's answer has no known verdict, or names no notary")
 	}
 	return a, r.Done()
+}
+
+// Append appends the introduction's encoding.
+func (i Introduction) Append(dst []byte) []byte {
+	w := wire.Writer(append(dst, version))
+	w.Raw(i.Notary[:])
+	w.Bool(i.Taken)
+	PutCertified(&w, i.Certified)
+	return w
+}
+
+// ParseIntroduction decodes what Append wrote.
+func ParseIntroduction(raw []byte) (i Introduction, _ error) {
+	r := wire.NewReader(raw)
+	r.Version("a notary's introduction", version)
+	r.Fill(i.Notary[:])
+	i.Taken, i.Certified = r.Bool(), ReadCertified(r)
+	return i, r.Done()
+}
+
+// PutCertified ends a message or a record with a certificate. The zero one takes no bytes, which is the fifth release's form.
+func PutCertified(w *wire.Writer, c verify.Certificate) {
+	if c != (verify.Certificate{}) {
+		*w = c.Append(*w)
+	}
+}
+
+// ReadCertified reads what PutCertified wrote.
+func ReadCertified(r *wire.Reader) verify.Certificate {
+	if r.Len() == 0 {
+		return verify.Certificate{}
+	}
+	c, err := verify.ParseCertificate(r.Rest())
+	if err != nil || c == (verify.Certificate{}) {
+		r.Fail("it ends with something that is no certificate")
+	}
+	return c
 }
 
 // Put writes the binding.

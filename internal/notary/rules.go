@@ -7,6 +7,9 @@
 // another and makes a new key, which its peers must readmit. That one rule covers a first notary, a replaced or emptied
 // one, a wiped voter, a candidate and a successor. Only First makes a record for a key that is already listed.
 //
+// A record also keeps the newest certificate that its voter held. That makes the notary a witness (R13) against
+// the other voters' disks, which may have gone back together with their notaries, or to ones that were replaced.
+//
 // Whoever runs Decide must:
 //
 //  1. decide one request at a time for each record;
@@ -47,6 +50,8 @@ type Record struct {
 	Cluster verify.ClusterID
 	Voter   string // its transport identity
 	Digest  Digest
+
+	Certified verify.Certificate // the newest that a request has brought, or zero
 }
 
 // First returns the record that allows one first start, for a voter whose key the genesis lists.
@@ -68,6 +73,8 @@ type Request struct {
 	Binding Binding
 	From    []Digest // at most MaxFrom, each of a journal that To's contains
 	To      Digest
+
+	Certified verify.Certificate // the newest that To's journal holds, or zero
 }
 
 // Opens reports whether the request asks for a new record.
@@ -124,7 +131,7 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 	case held.Digest == r.To:
 		return answer(Recorded), nil, nil
 	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
-		held.Digest = r.To
+		held.Digest, held.Certified = r.To, Newer(r.Cluster, held.Certified, r.Certified)
 		return answer(Recorded), &held, nil
 	case held.Digest.Syncs < r.oldest():
 		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.
@@ -141,9 +148,35 @@ func (r Request) oldest() uint64 {
 	return oldest
 }
 
+// Newer returns c if it is a certificate of the cluster that is no older than held, and otherwise held.
+func Newer(cluster verify.ClusterID, held, c verify.Certificate) verify.Certificate {
+	if c.Cluster != cluster || held.After(c.Tail) {
+		return held
+	}
+	return c
+}
+
+// Introduction is what a notary says of itself to a voter, before any request.
+type Introduction struct {
+	Notary    ID
+	Taken     bool               // it keeps records, and none of this voter
+	Certified verify.Certificate // the newest of the cluster in any record, or zero
+}
+
+// Introduce changes nothing.
+func (s State) Introduce(voter string, cluster verify.ClusterID) Introduction {
+	i := Introduction{Notary: s.ID, Taken: len(s.Records) > 0}
+	for _, r := range s.Records {
+		i.Taken, i.Certified = i.Taken && r.Voter != voter, Newer(cluster, i.Certified, r.Certified)
+	}
+	return i
+}
+
 // Caller is a voter's way to its notary.
 type Caller interface {
 	// Call makes one attempt, and returns by the time that ctx ends. The voter makes one call at a time, and repeats
 	// it after any error, which it shows in an alarm. Every vote waits for a call, so keep the connection open.
 	Call(ctx context.Context, r Request) (Answer, error)
+	// Certified is that of the notary's Introduction. It is known once a call has had an answer.
+	Certified() verify.Certificate
 }

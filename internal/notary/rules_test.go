@@ -11,11 +11,33 @@ import (
 
 func digest(syncs uint64, content byte) Digest { return Digest{syncs, verify.Hash{content}} }
 
+var none verify.Certificate
+
+func certificate(cluster byte, slot verify.Slot) verify.Certificate {
+	return verify.Certificate{Tail: verify.Tail{Cluster: verify.ClusterID{cluster}, Slot: slot}}
+}
+
+func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
+	t.Parallel()
+	cluster := verify.ClusterID{1}
+	state := State{ID{2}, map[RecordID]Record{{3}: First(RecordID{3}, cluster, "a"), {4}: First(RecordID{4}, cluster, "a2")}}
+	for i, c := range []verify.Certificate{certificate(1, 7), certificate(1, 6), none, certificate(9, 8)} {
+		_, changed, _ := state.Decide("a", Request{cluster, Binding{ID{2}, RecordID{3}}, []Digest{{Syncs: uint64(i)}}, Digest{Syncs: uint64(i + 1)}, c})
+		state.Records[changed.ID] = *changed
+	}
+	for voter, taken := range map[string]bool{"a": false, "a2": false, "b": true} {
+		got, err := ParseIntroduction(state.Introduce(voter, cluster).Append(nil))
+		if err != nil || got != (Introduction{ID{2}, taken, certificate(1, 7)}) {
+			t.Errorf("%s gets %+v, %v", voter, got, err)
+		}
+	}
+}
+
 func TestDecide(t *testing.T) {
 	t.Parallel()
 	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
-	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5)}}}
-	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to} }
+	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none}}}
+	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to, none} }
 	for name, c := range map[string]struct {
 		request Request
 		want    Verdict
@@ -33,7 +55,7 @@ func TestDecide(t *testing.T) {
 		"a notary that went back":   {ask(own, digest(7, 7), digest(6, 6)), Unknown, false},
 		"another notary":            {ask(Binding{ID{9}, own.Record}, digest(6, 6), digest(5, 5)), Unknown, false},
 		"a record that it lacks":    {ask(Binding{own.Notary, RecordID{9}}, Digest{}), Unknown, false},
-		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6)}, Unknown, false},
+		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), none}, Unknown, false},
 		"a new record":              {ask(Binding{Record: RecordID{9}}, Digest{}), Recorded, true},
 		"opening it again":          {ask(Binding{Record: own.Record}, Digest{}), Recorded, false},
 	} {
@@ -41,7 +63,7 @@ func TestDecide(t *testing.T) {
 		if err != nil || answer.Verdict != c.want || answer.Notary != state.ID || (changed != nil) != c.changes {
 			t.Errorf("%s: %+v, %+v, %v", name, answer, changed, err)
 		}
-		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To}) {
+		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, none}) {
 			t.Errorf("%s: it would keep %+v", name, changed)
 		}
 	}
@@ -58,7 +80,7 @@ func TestDecide(t *testing.T) {
 
 func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 	t.Parallel()
-	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9)}, Answer{Stale, ID{2}, 7}
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2)}, Answer{Stale, ID{2}, 7}
 	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
 		t.Errorf("%+v, %v", got, err)
 	}

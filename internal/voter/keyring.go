@@ -206,6 +206,17 @@ func (k *keyring) unbound(binding notary.Binding) (keys []verify.PublicKey) {
 	return keys
 }
 
+// bindings lists the records of the keys that a history has not superseded, oldest first.
+func (k *keyring) bindings(history *verify.History) (bindings []notary.Binding) {
+	keep := rollback.KeysToKeep(k.public(), history)
+	for _, key := range k.all() {
+		if slices.Contains(keep, key.public()) {
+			bindings = append(bindings, key.binding)
+		}
+	}
+	return slices.Compact(bindings)
+}
+
 // add makes a new key durable, as it must be before it is asked for (R8). With no binding it takes that of the newest key.
 func (k *keyring) add(binding *notary.Binding) (verify.PublicKey, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)

@@ -71,11 +71,16 @@ func (s *session) askNotary(ctx context.Context, last rollback.Stamp) (rollback.
 		return rollback.Notarised{}, 0, err
 	}
 	request := rollback.StartRequest(v.cluster(), binding, last)
+	verdict, err := v.askAtStart(ctx, request)
+	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, err
+}
+
+func (v *Voter) askAtStart(ctx context.Context, request notary.Request) (notary.Verdict, error) {
 	answer, err := v.notary.call(ctx, request)
 	if err == nil && answer.Verdict == notary.Stale {
 		v.cfg.Logger.Error("this voter's notary has recorded votes that its data folder lacks, so it has lost data", "folder", v.cfg.Dir, "syncs", request.To.Syncs, "recorded", answer.Syncs)
 	}
-	return rollback.Notarised{Binding: binding, Digest: request.To}, answer.Verdict, err
+	return answer.Verdict, err
 }
 
 // logListsNotary reports that this voter has had a notary, which a wiped or restored disk may not know. It then needs one.
@@ -102,6 +107,9 @@ func (s *session) keepNotarising(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case request = <-s.calls:
+		}
+		if s.voter.cfg.Replica.Facts().Rules() < verify.FifthRules { // The notary must be able to go back to the fifth release.
+			request.Certified = verify.Certificate{}
 		}
 		var answer notary.Answer
 		var callErr error

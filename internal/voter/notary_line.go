@@ -10,6 +10,7 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
 	"tally/internal/notary"
+	"tally/verify"
 )
 
 const (
@@ -34,7 +35,7 @@ type notaryLine struct {
 func (l *notaryLine) set(caller notary.Caller) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.caller = caller; l.hangUp != nil {
+	if l.caller, l.err = caller, nil; l.hangUp != nil {
 		l.hangUp()
 	}
 }
@@ -43,6 +44,16 @@ func (l *notaryLine) appointed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.caller != nil
+}
+
+// certified is the newest certificate that the notary has shown, or zero.
+func (l *notaryLine) certified() verify.Certificate {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.caller == nil {
+		return verify.Certificate{}
+	}
+	return l.caller.Certified()
 }
 
 // call repeats a request until it has an answer, or ctx ends.
@@ -102,6 +113,6 @@ func (l *notaryLine) keepAlarm(ctx context.Context, alarms *alarm.Board) {
 		if status.Err != nil {
 			detail = fmt.Sprintf("%s: %v", detail, status.Err)
 		}
-		alarms.Raise(alarmNotary, detail, "Start that notary or mend its network, and the voter goes on by itself. If it is gone for good, run `tally notary replace`.")
+		alarms.Raise(alarmNotary, detail, "Start that notary or mend its network, and the voter goes on by itself. If it is gone for good, or has another address, run `tally notary replace`.")
 	}
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"slices"
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
@@ -122,8 +123,8 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 		c.detail = fmt.Sprintf("%s, because %s; waiting for %s", c.detail, cause, unfit(r))
 	}
 	if r.Veto != (verify.Tail{}) {
-		c.detail = fmt.Sprintf("%s; a learner or the archive holds a certificate for %d entries that no voter's disk held, so the voters do not go on", c.detail, r.Veto.Size)
-		c.action = "The voters and their notaries have gone back together. Put back the current disks, or found a successor cluster with `tally successor`."
+		c.detail = fmt.Sprintf("%s; a notary, a learner or the archive holds a certificate for %d entries that no voter's disk held, so the voters do not go on", c.detail, r.Veto.Size)
+		c.action = "The voters have gone back together. Put back the current disks, or found a successor cluster with `tally successor`."
 		return c
 	}
 	if mayStartUnattended(r) {
@@ -148,14 +149,5 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 
 // mayStartUnattended reports that nothing that this voter has heard rules out R17.
 func mayStartUnattended(r consensus.Report) bool {
-	unvouched := 0
-	for _, seat := range r.Seats {
-		if seat.Heard && !seat.HasNotary {
-			return false
-		}
-		if seat.Heard && !seat.Vouched {
-			unvouched++
-		}
-	}
-	return unvouched < 2
+	return !slices.ContainsFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return seat.Heard && !seat.Vouched })
 }

@@ -10,7 +10,8 @@
 //	witness_wait.go          the same beside a peer that was away, if a learner or the archive knows more (R9)
 //	forgotten_signature.go   any disk that meets a signature of its own that it never made (R13)
 //	notary_record.go         any number of disks and memories that went back, while their notaries remember (R16)
-//	unattended_start.go      notaries that went back with them, if a learner or the archive knows more (R17)
+//	left_records.go          the same, if a notary first answered from the wrong folder (R16)
+//	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
 //
 // Its invariants:
 //
@@ -60,7 +61,7 @@ type Word struct {
 	Echoed     uint64 // the run of this voter that it has heard
 
 	HasNotary, Vouched bool
-	Held               position.Position
+	Held                     position.Position
 }
 
 // Guard watches one running core.
@@ -68,7 +69,6 @@ type Guard struct {
 	voter   Voter
 	cluster verify.ClusterID
 	timing  policy.Timing
-	began   time.Duration
 
 	afterLoss verify.PublicKey // as in Stamp
 	reverted  bool
@@ -77,14 +77,16 @@ type Guard struct {
 	marks  marks
 	counts counts
 	wait   witnessWait
+	muster muster
 	record record
 }
 
 // NewGuard starts from what Assess found. The run is random, and never 0.
 func NewGuard(v Voter, cluster verify.ClusterID, timing policy.Timing, s Standing, run uint64) *Guard {
 	g := &Guard{
-		voter: v, cluster: cluster, timing: timing, began: v.Now(), record: newRecord(s.Notarised), afterLoss: s.AfterLoss,
+		voter: v, cluster: cluster, timing: timing, record: newRecord(s.Notarised), afterLoss: s.AfterLoss,
 		marks: marks{run: run, from: s.From, floor: s.Floor, anchored: s.Anchored}, counts: resumeCounts(s.Counts), wait: newWitnessWait(),
+		muster: muster{at: v.Now(), until: v.Now() + timing.WitnessWait()},
 	}
 	if s.Lost {
 		g.afterLoss = s.Key

@@ -61,6 +61,9 @@ type record struct {
 	synced   notary.Digest
 	newest   notary.Digest // that of the last sync that has begun
 
+	// The newest certificate that is journaled, that the last sync to begin covers, and that the last to finish does.
+	certified struct{ written, newest, synced verify.Certificate }
+
 	sum     verify.Hash // of all that has been journaled
 	scratch []byte
 }
@@ -101,7 +104,11 @@ func (g *Guard) nextDigest(record uint64) {
 		w.U64(record)
 	})
 	r.newest = notary.Digest{Syncs: r.newest.Syncs + 1, Hash: r.sum}
+	r.certified.newest = r.certified.written
 }
+
+// NoteCertified follows each certificate that is journaled.
+func (g *Guard) NoteCertified(c verify.Certificate) { g.record.certified.written = c }
 
 func (r *record) claim() Claim {
 	if r.Binding == (notary.Binding{}) {
@@ -111,14 +118,17 @@ func (r *record) claim() Claim {
 }
 
 // Synced says that the disk has finished the sync in hand.
-func (g *Guard) Synced() { g.record.synced = g.record.newest }
+func (g *Guard) Synced() {
+	r := &g.record
+	r.synced, r.certified.synced = r.newest, r.certified.newest
+}
 
 // Ask returns the call that has the notary record the last finished sync.
 func (g *Guard) Ask() notary.Request {
 	r := &g.record
 	assert(r.asked == r.recorded && r.synced.Syncs > r.recorded.Syncs, "R16: one call runs at a time, for a sync that has finished")
 	r.asked = r.synced
-	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked}
+	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Certified: r.certified.synced}
 }
 
 func (c Claim) put(w *wire.Writer) {

@@ -28,6 +28,7 @@ func newWitnessWait() witnessWait {
 // Tick must come before anything that ends a standstill or a silence.
 func (g *Guard) Tick() {
 	g.expireWait()
+	g.countMuster()
 	w, long := &g.wait, g.timing.WitnessWait()
 	if g.voter.Standstill() <= long {
 		return
@@ -118,6 +119,12 @@ func (g *Guard) expireWait() {
 func (g *Guard) lacksWitnessed() bool {
 	c := &g.wait.witnessed
 	return c.Cluster == g.cluster && !position.Of(c.Tail).Before(g.voter.Next())
+}
+
+// BehindWitness reports that the log lacks a witness's certificate of this epoch or a later one.
+// Peers that readmitted this voter meanwhile might be an old quorum, on a second history.
+func (g *Guard) BehindWitness() bool {
+	return g.lacksEpoch() || g.lacksWitnessed() && g.wait.witnessed.Epoch == g.voter.Members().Epoch
 }
 
 // LogGoesOn follows each certificate that this voter has put together while it hears a peer.

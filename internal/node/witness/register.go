@@ -6,6 +6,7 @@
 package witness
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"path/filepath"
@@ -60,17 +61,20 @@ type caller struct {
 }
 
 // Open reads what a voter has kept. Call it when the voter starts to listen.
-func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Register {
+func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) (*Register, error) {
 	g := &Register{replica: r, fs: fsys, path: filepath.Join(dir, keptFile), logger: logger, opened: time.Now(), callers: map[string]*caller{}}
 	raw, err := disk.ReadFile(fsys, g.path)
+	if err != nil && !disk.IsLost(err) {
+		return nil, fmt.Errorf("reading what learners have shown this voter, which may veto its start: %w", err)
+	}
 	kept := &tallyv1.TestifyResponse{}
 	if err != nil || proto.Unmarshal(raw, kept) != nil {
-		return g
+		return g, nil //nolint:nilerr // The learners show it again.
 	}
 	if c, history, err := admin.CheckTestimony(kept, r.Trust().History()); err == nil && c.Cluster == history.Cluster() {
 		g.kept, g.newest, g.history = kept, c, history
 	}
-	return g
+	return g, nil
 }
 
 func (g *Register) note(name string, change func(*caller)) {

@@ -1,10 +1,8 @@
 // Package appointment decides which notary a voter calls.
 //
-// A voter's first notary is in its settings. An operator can appoint another while it runs, even if the log stands still.
-// The newest appointment is kept in the data folder and in the log, so the voter finds it again if either goes back.
+// The log says which notary a voter has, and its settings only name the first. An operator can appoint another while it runs,
+// even if the log stands still. The newest appointment is kept in the data folder too, so the voter finds it again if either goes back.
 // Nothing dismisses a notary without appointing another.
-//
-// None of this bears on safety: a notary vouches only for the keys that were made under it.
 package appointment
 
 import (
@@ -31,7 +29,7 @@ const (
 type appointment struct {
 	number  int64 // orders one voter's appointments, and is zero for none
 	address string
-	// setting is what the voter's settings said then. If they say something else now, somebody has edited them since.
+	// setting is what the voter's settings said then. Only the fifth release reads it.
 	setting string
 }
 
@@ -70,6 +68,8 @@ type Book struct {
 	fs                   disk.FS
 	path, voter, setting string
 	newest               appointment
+	stored               bool // newest is more than the settings' word
+	notary               *Identity
 }
 
 // Open reads the appointment in a voter's data folder. The setting is the address in its settings, if they have one.
@@ -80,37 +80,47 @@ func Open(fsys disk.FS, dir, voter, setting string) (*Book, error) {
 		return nil, err
 	}
 	if stored := parse(raw); stored.number > 0 {
-		b.newest = b.underSetting(stored)
+		b.newest, b.stored = stored, true
 	}
-	return b, nil
+	return b, b.readIdentity()
 }
 
-// HeedSetting makes the notary in the settings the voter's first. It waits for this call, since not every cluster can have notaries.
+// HeedSetting makes the notary in the settings the voter's, if it has none. It waits for this call, since not every cluster can have notaries.
 func (b *Book) HeedSetting() {
-	b.newest = b.underSetting(b.newest)
-}
-
-// underSetting lets an edit of the settings override an appointment. That needs no write, since it comes out the same at each start.
-func (b *Book) underSetting(a appointment) appointment {
-	if b.setting == "" || b.setting == a.setting {
-		return a
+	if b.newest.number == 0 && b.setting != "" {
+		b.newest = appointment{1, b.setting, b.setting}
 	}
-	return appointment{a.number + 1, b.setting, b.setting}
 }
 
 // Address returns the notary's address, or "" if the voter has none.
 func (b *Book) Address() string { return b.newest.address }
 
-// Appoint makes the notary at an address the voter's.
-func (b *Book) Appoint(address string, now time.Time) error {
+// Notary says who the appointed notary is, or is nil if the voter has none. It changes with each appointment.
+func (b *Book) Notary() *Identity {
+	if b.newest.number == 0 {
+		return nil
+	}
+	if b.notary == nil || !b.notary.isOf(b.newest) {
+		b.notary = b.identity(b.newest, "")
+	}
+	return b.notary
+}
+
+// Appoint makes the notary that has a name, at an address, the voter's.
+func (b *Book) Appoint(address, name string, now time.Time) error {
 	// The clock puts it after the appointments in a stretch of the log that this voter has yet to copy.
-	return b.replace(appointment{max(b.newest.number+1, now.UnixMilli()), address, b.setting})
+	a := appointment{max(b.newest.number+1, now.UnixMilli()), address, b.setting}
+	if err := b.replace(a); err != nil {
+		return err
+	}
+	b.notary = b.identity(a, name) // A crash here leaves a notary whose name is yet to be learned.
+	return b.notary.save()
 }
 
 // Learn takes up an appointment from this voter's log or another's, if it is newer.
 func (b *Book) Learn(logged []byte) error {
-	if a := parse(logged); a.number > b.newest.number {
-		return b.replace(b.underSetting(a))
+	if a := parse(logged); a.number > b.newest.number || a.number > 0 && !b.stored {
+		return b.replace(a)
 	}
 	return nil
 }
@@ -128,6 +138,6 @@ func (b *Book) replace(a appointment) error {
 	if err := disk.WriteFile(b.fs, b.path, a.encode()); err != nil {
 		return fmt.Errorf("noting the notary's address: %w", err)
 	}
-	b.newest = a
+	b.newest, b.stored = a, true
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/notary"
 	"tally/internal/notary/appointment"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
@@ -55,10 +56,10 @@ func (w *world) start(setting, want string) *appointment.Book {
 func TestAnAppointmentOutlastsTheLossOfEitherCopy(t *testing.T) {
 	w := newWorld(t)
 	book := w.start("first:1", "first:1")
-	testkit.Must(t, book.Appoint("second:1", time.UnixMilli(5000)))
+	testkit.Must(t, book.Appoint("second:1", "second", time.UnixMilli(5000)))
 	older := w.disk.Clone()
 	book = w.start("first:1", "second:1") // The log had yet to hear of it.
-	testkit.Must(t, book.Appoint("third:1", time.UnixMilli(4000)))
+	testkit.Must(t, book.Appoint("third:1", "third", time.UnixMilli(4000)))
 	w.start("first:1", "third:1")
 	w.disk = older
 	w.start("first:1", "third:1")
@@ -77,15 +78,34 @@ func TestAnAppointmentOutlastsTheLossOfEitherCopy(t *testing.T) {
 	}
 }
 
-func TestAnEditOfTheSettingsAppointsANotaryAndNeverDismissesOne(t *testing.T) {
+func TestTheSettingsNameOnlyTheFirstNotary(t *testing.T) {
 	w := newWorld(t)
-	testkit.Must(t, w.start("", "").Appoint("first:1", time.UnixMilli(5000)))
-	w.start("", "first:1")
-	w.start("second:1", "second:1")
-	w.start("", "second:1")
+	w.start("first:1", "first:1")
 	w.wipe()
-	w.start("third:1", "third:1")
-	w.start("second:1", "second:1")
+	testkit.Must(t, w.start("mistyped:1", "first:1").Appoint("third:1", "third", time.UnixMilli(5000)))
+	w.start("second:1", "third:1")
+	w.start("", "third:1")
+	w.wipe()
+	w.start("first:1", "third:1")
+}
+
+func TestANotaryIsKnownByItsName(t *testing.T) {
+	w := newWorld(t)
+	request := notary.Request{Binding: notary.Binding{Notary: notary.ID{1}}}
+	own, empty, taken := notary.Introduction{Notary: notary.ID{1}}, notary.Introduction{Notary: notary.ID{2}}, notary.Introduction{Notary: notary.ID{3}, Taken: true}
+	vet := func(name string, i notary.Introduction, want error) {
+		t.Helper()
+		if err := w.start("first:1", "first:1").Notary().Vet(name, i, request); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", name, err)
+		}
+	}
+	vet("b-notary", taken, appointment.ErrStranger)
+	vet("a-notary", own, nil)
+	vet("spare", empty, appointment.ErrStranger)
+	vet("a-notary", empty, nil)
+	testkit.Must(t, w.start("first:1", "first:1").Appoint("first:1", "b-notary", time.UnixMilli(5000)))
+	vet("b-notary", taken, nil)
+	vet("a-notary", empty, appointment.ErrStranger)
 }
 
 func TestASettingWaitsUntilItIsHeeded(t *testing.T) {

@@ -45,6 +45,7 @@ type Registry struct {
 	requests, syncs, syncTime atomic.Int64
 	busySince                 atomic.Pointer[time.Time]
 
+	glance  sync.Mutex // held, beside mu, to change a record; never during a write
 	mu      sync.Mutex
 	state   notary.State
 	written map[notary.RecordID]*record.Record // the files that this run has changed
@@ -178,13 +179,14 @@ func encodeRecord(held notary.Record) []byte {
 	w.Raw(held.Cluster[:])
 	w.Text(held.Voter)
 	held.Digest.Put(&w)
+	notary.PutCertified(&w, held.Certified)
 	return w
 }
 
 func readRecord(in *wire.Reader) (held notary.Record) {
 	in.Fill(held.ID[:])
 	in.Fill(held.Cluster[:])
-	held.Voter, held.Digest = in.Text(), notary.ReadDigest(in)
+	held.Voter, held.Digest, held.Certified = in.Text(), notary.ReadDigest(in), notary.ReadCertified(in)
 	return held
 }
 
@@ -237,7 +239,9 @@ func (r *Registry) store(changed notary.Record) {
 
 func (r *Registry) write(changed notary.Record) (err error) {
 	_, known := r.state.Records[changed.ID]
+	r.glance.Lock()
 	r.state.Records[changed.ID] = changed
+	r.glance.Unlock()
 	if !known {
 		if err := record.Create(r.fs, r.pathOf(changed.ID), encodeRecord(changed)); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"tally/internal/net/frame"
 	"tally/internal/net/transport"
 	"tally/internal/notary"
+	"tally/verify"
 )
 
 const (
@@ -27,32 +28,42 @@ const (
 type Client struct {
 	via     *transport.Transport
 	address string
+	cluster verify.ClusterID
+	vet     Vet
 	life    context.Context // ends with Close
 	end     context.CancelFunc
 
 	turn chan struct{}   // holds a token during an exchange, which then owns the fields below
 	conn *transport.Conn // nil unless it is known to owe no answer
 	in   *bufio.Reader
+	met  bool // the status describes the process at the other end of conn
+	old  bool // that is of the fifth release, and keeps no certificate
 
 	mu     sync.Mutex
 	status Status
 	heard  time.Time
 }
 
+// Vet fails unless a request may go to the notary that has this name in its certificate, and has introduced itself so.
+type Vet func(name string, i notary.Introduction, r notary.Request) error
+
 // Status is what a client last knew of its notary.
 type Status struct {
 	Address, Name string
-	ID            notary.ID
-	Problem       error // of the last exchange
-	Requests      uint64
-	RequestTime   time.Duration
+	notary.Introduction
+	Problem     error // of the last exchange
+	Requests    uint64
+	RequestTime time.Duration
 }
 
-var errNotAsked = errors.New("it has not answered yet")
+var (
+	errNotAsked   = errors.New("it has not answered yet")
+	errOldRefuses = errors.New("refuses")
+)
 
 // NewClient starts nothing. The first exchange connects.
-func NewClient(via *transport.Transport, address string) *Client {
-	c := &Client{via: via, address: address, turn: make(chan struct{}, 1), status: Status{Address: address, Problem: errNotAsked}}
+func NewClient(via *transport.Transport, address string, cluster verify.ClusterID, vet Vet) *Client {
+	c := &Client{via: via, address: address, cluster: cluster, vet: vet, turn: make(chan struct{}, 1), status: Status{Address: address, Problem: errNotAsked}}
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -60,9 +71,9 @@ func NewClient(via *transport.Transport, address string) *Client {
 // Call makes one attempt.
 func (c *Client) Call(ctx context.Context, request notary.Request) (answer notary.Answer, err error) {
 	began := time.Now()
-	err = c.exchange(ctx, request.Append(nil), func(reply []byte) (_ notary.ID, err error) {
-		answer, err = notary.ParseAnswer(reply)
-		return answer.Notary, err
+	err = c.exchange(ctx, func(ctx context.Context) (err error) {
+		answer, err = c.call(ctx, request)
+		return err
 	})
 	if err == nil {
 		c.mu.Lock()
@@ -72,6 +83,50 @@ func (c *Client) Call(ctx context.Context, request notary.Request) (answer notar
 	}
 	return answer, err
 }
+
+func (c *Client) call(ctx context.Context, request notary.Request) (notary.Answer, error) {
+	if !c.met {
+		if err := c.greet(ctx); err != nil {
+			return notary.Answer{}, err
+		}
+	}
+	s := c.Status()
+	if err := c.vet(s.Name, s.Introduction, request); err != nil {
+		c.hangUp() // The address may lead elsewhere next time.
+		return notary.Answer{}, err
+	}
+	if c.old {
+		request.Certified = verify.Certificate{}
+	}
+	reply, err := c.ask(ctx, request.Append(nil))
+	if err != nil {
+		return notary.Answer{}, err
+	}
+	return notary.ParseAnswer(reply)
+}
+
+// greet finds out who is at the address.
+func (c *Client) greet(ctx context.Context) error {
+	var i notary.Introduction
+	reply, err := c.ask(ctx, append([]byte{greeting}, c.cluster[:]...))
+	if c.old = errors.Is(err, errOldRefuses); c.old {
+		if reply, err = c.ask(ctx, nil); err == nil && copy(i.Notary[:], reply) != len(i.Notary) {
+			err = errors.New("its answer is no id")
+		}
+	} else if err == nil {
+		i, err = notary.ParseIntroduction(reply)
+	}
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.met, c.status.Name, c.status.Introduction = true, c.conn.Peer.Name, i
+	return nil
+}
+
+// Certified is that of the last introduction.
+func (c *Client) Certified() verify.Certificate { return c.Status().Certified }
 
 // Probe asks the notary for a sign of life, unless it has just given one. That also keeps an idle connection open.
 func (c *Client) Probe(ctx context.Context) error {
@@ -83,15 +138,10 @@ func (c *Client) Probe(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTime)
 	defer cancel()
-	return c.exchange(ctx, nil, func(reply []byte) (id notary.ID, _ error) {
-		if len(reply) != len(id) {
-			return id, errors.New("its answer is no id")
-		}
-		return notary.ID(reply), nil
-	})
+	return c.exchange(ctx, c.greet)
 }
 
-func (c *Client) exchange(ctx context.Context, request []byte, parse func([]byte) (notary.ID, error)) error {
+func (c *Client) exchange(ctx context.Context, talk func(context.Context) error) error {
 	select {
 	case c.turn <- struct{}{}:
 		defer func() { <-c.turn }()
@@ -101,15 +151,11 @@ func (c *Client) exchange(ctx context.Context, request []byte, parse func([]byte
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	var id notary.ID
-	reply, err := c.ask(ctx, request)
-	if err == nil {
-		id, err = parse(reply)
-	}
+	err := talk(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.status.Problem = err; err == nil {
-		c.status.Name, c.status.ID, c.heard = c.conn.Peer.Name, id, time.Now()
+		c.heard = time.Now()
 	}
 	return err
 }
@@ -136,6 +182,8 @@ func (c *Client) ask(ctx context.Context, request []byte) (reply []byte, err err
 	case err != nil:
 		c.hangUp() // A late answer would pass for that of the next request.
 		return nil, fmt.Errorf("%s at %s: %w", conn.Peer.Name, c.address, err)
+	case len(reply) > 0 && reply[0] == refusedByFifth:
+		return nil, fmt.Errorf("%s at %s %w: %.300q", conn.Peer.Name, c.address, errOldRefuses, reply[1:])
 	case len(reply) == 0 || reply[0] != answered:
 		return nil, fmt.Errorf("%s at %s refuses: %.300q", conn.Peer.Name, c.address, reply[min(1, len(reply)):])
 	}
@@ -145,7 +193,7 @@ func (c *Client) ask(ctx context.Context, request []byte) (reply []byte, err err
 func (c *Client) hangUp() {
 	if c.conn != nil {
 		_ = c.conn.Close()
-		c.conn = nil
+		c.conn, c.met = nil, false
 	}
 }
 

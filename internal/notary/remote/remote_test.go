@@ -1,11 +1,13 @@
 package remote_test
 
 import (
+	"bytes"
 	"context"
 	"strings"
 	"testing"
 	"time"
 
+	"tally/internal/net/frame"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
@@ -38,7 +40,7 @@ func serve(t testing.TB, fsys disk.FS, dir string, role pki.Roles) served {
 }
 
 func (s served) client(t testing.TB, name string, role pki.Roles) *remote.Client {
-	c := remote.NewClient(s.Transport(name, role), s.address)
+	c := remote.NewClient(s.Transport(name, role), s.address, verify.ClusterID{}, func(string, notary.Introduction, notary.Request) error { return nil })
 	t.Cleanup(c.Close)
 	return c
 }
@@ -82,6 +84,30 @@ func TestOnlyANotaryAnswersAndOnlyForTheCallersOwnRecord(t *testing.T) {
 		if _, err := c.Call(t.Context(), s.advance(0, 1)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+// The fifth release's notary refuses a greeting, and a request that ends with a certificate.
+func TestANotaryOfTheFifthReleaseIsAskedInItsOwnForm(t *testing.T) {
+	t.Parallel()
+	s := served{Network: pkitest.New(t, "one"), binding: notary.Binding{Notary: notary.ID{7}}}
+	node, plain := s.Transport("a-notary", pki.Notary), s.advance(0, 1)
+	node.Handle(transport.Notary, func(conn *transport.Conn) {
+		for raw, err := frame.Read(conn, nil, 4096); err == nil; raw, err = frame.Read(conn, nil, 4096) {
+			reply := []byte{1}
+			if len(raw) == 0 {
+				reply = append([]byte{0}, s.binding.Notary[:]...)
+			} else if bytes.Equal(raw, plain.Append(nil)) {
+				reply = notary.Answer{Verdict: notary.Recorded, Notary: s.binding.Notary}.Append([]byte{0})
+			}
+			_ = frame.Write(conn, reply)
+		}
+	})
+	s.address = pkitest.Serve(t, node, nil)
+	c, request := s.client(t, "a", pki.Voter), plain
+	request.Certified.Size = 1
+	if answer, err := c.Call(t.Context(), request); err != nil || answer.Verdict != notary.Recorded || c.Status().Notary != s.binding.Notary {
+		t.Errorf("%+v, %v, %+v", answer, err, c.Status())
 	}
 }
 

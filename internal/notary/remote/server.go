@@ -1,7 +1,9 @@
 // Package remote carries a voter's requests to its notary, one at a time, over one connection that stays open.
 //
-// Each message is a frame. A voter sends a request, or an empty frame to ask for the notary's id. The notary's frame starts
-// with a byte: 0 before its answer or its id, and 1 before the text of a refusal.
+// Each message is a frame. A voter sends a request, or a greeting to ask for the notary's introduction. The notary's frame starts
+// with a byte: 0 before its answer or introduction, and 2 before the text of a refusal.
+//
+// The fifth release knows no greeting. Its voter sends an empty frame to ask for the id alone, and its notary refuses with 1.
 package remote
 
 import (
@@ -18,11 +20,14 @@ import (
 	"tally/internal/net/transport"
 	"tally/internal/notary"
 	"tally/internal/notary/registry"
+	"tally/verify"
 )
 
 const (
-	answered, refused = 0, 1
-	maxFrame          = 4 << 10
+	answered, refusedByFifth, refused = 0, 1, 2
+
+	greeting = 0 // and then the cluster's id; a request starts with its version
+	maxFrame = 4 << 10
 	// silenceLimit ends the connection of a voter whose host is gone. One that runs asks at least every probeEvery.
 	silenceLimit = 10 * time.Second
 )
@@ -68,13 +73,25 @@ func (s *Server) Serve(conn *transport.Conn) {
 // Refuse has every later request refused for a cause, or answered again if that is nil.
 func (s *Server) Refuse(cause error) { s.refusal.Store(&cause) }
 
+// Refusal returns that cause.
+func (s *Server) Refusal() error {
+	if cause := s.refusal.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
 func (s *Server) answer(voter string, raw []byte) ([]byte, error) {
-	if cause := s.refusal.Load(); cause != nil && *cause != nil {
-		return nil, *cause
+	if cause := s.Refusal(); cause != nil {
+		return nil, cause
 	}
 	if len(raw) == 0 {
 		id, err := s.Registry.ID()
 		return id[:], err
+	}
+	if raw[0] == greeting && len(raw) == 1+len(verify.ClusterID{}) {
+		introduction, err := s.Registry.Introduce(voter, verify.ClusterID(raw[1:]))
+		return introduction.Append(nil), err
 	}
 	request, err := notary.ParseRequest(raw)
 	if err != nil {

@@ -84,8 +84,8 @@ func (r *resumption) judge(cluster Cluster, disks []Disk, claims []claim, learne
 		}
 		if found(tallyv1.Finding_FINDING_DIFFERS) || !found(tallyv1.Finding_FINDING_ACCOUNTED) {
 			r.found.Agreeing = 0
-			return fmt.Sprintf("%s holds a certificate of %d entries (epoch %d, term %d, slot %d) that the disks of epoch %d cannot account for, so they are not current.\n"+
-				"Put the current disks back, or found a successor on the longest log with tally successor", c.witness, c.Size, c.Epoch, c.Term, c.Slot, cluster.Epoch)
+			return fmt.Sprintf("%s holds a certificate of %d entries (epoch %d, term %d, slot %d) that the disks of epoch %d cannot account for, so they are not current.%s\n"+
+				"Put the current disks back, or found a successor on the longest log with tally successor", c.witness, c.Size, c.Epoch, c.Term, c.Slot, cluster.Epoch, strings.Join(doubts, ""))
 		}
 	}
 	if len(disks)-len(doubts) < 2 {

@@ -2,12 +2,15 @@ package operator
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/verify"
 )
 
 // notary is a voter's own word on its notary. It is nil if the voter has none, or does not answer.
@@ -67,6 +70,8 @@ func (c *Cluster) checkNotaries() {
 			c.raise(voter.Name, "notary_missing", "other voters have notaries and this one has none, so a power cut needs an operator, and a snapshot of it could fork the log", remedy)
 		} else if first := c.notaryAt(c.Notaries[own].Address, c.Notaries[own].Name); first.NotaryOf != voter.Name {
 			c.raise(voter.Name, "notary_shared", fmt.Sprintf("its notary serves %s too, so the log stops if that one process does", first.NotaryOf), remedy)
+		} else if err := config.CheckNotary(c.Notaries[own].Address, voter.Address); err != nil {
+			c.raise(voter.Name, "notary_on_voters_host", fmt.Sprintf("one snapshot could take this voter and its notary back together: %v", err), remedy)
 		}
 	}
 }
@@ -81,7 +86,35 @@ func (c *Cluster) notaryAt(address, name string) Node {
 	return Node{}
 }
 
-// resumesItself reports whether unproven voters need no operator: all three answer and have notaries, and those vouch for two.
+// resumesItself reports whether unproven voters need no operator: all three answer, and are vouched for or still wait for their notaries.
 func (c *Cluster) resumesItself() bool {
-	return c.countVoters(func(n Node) bool { return n.notary() != nil }) == len(c.Voters) && c.countVoters(func(n Node) bool { return n.notary().GetVouches() }) >= 2
+	return c.countVoters(func(n Node) bool {
+		return n.notary().GetVouches() || n.notary() != nil && (n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0)
+	}) == len(c.Voters)
+}
+
+// hearNotaries returns the certificates that the notaries keep, by their own word and by their voters'.
+// One of a later epoch has no handovers to prove it. It can only veto, and notaries do not lie.
+func (o *Operator) hearNotaries(ctx context.Context, c Cluster) (witnesses []Witness) {
+	add := func(name string, raw []byte) {
+		if certificate, err := verify.ParseCertificate(raw); err == nil {
+			witnesses = append(witnesses, Witness{Name: name, Certificate: &certificate})
+		}
+	}
+	for _, notary := range c.Notaries {
+		status := notary.Status
+		if notary.State == Reported { // A survey reaches a notary only by way of its voter.
+			status, _ = o.Status(ctx, notary.Address) // One that is down has nothing to show.
+		}
+		add(status.GetName(), status.GetNotary().GetCertificate())
+	}
+	for _, voter := range c.Voters {
+		add(voter.notary().GetName(), voter.notary().GetCertificate())
+	}
+	return witnesses
+}
+
+// calls reports whether a voter takes the notary at an address for its own. One that has succeeded another there must be appointed.
+func (n Node) calls(address string) bool {
+	return n.notary().GetAddress() == address && !n.notary().GetStranger()
 }

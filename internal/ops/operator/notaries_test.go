@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"tally/internal/net/pki"
+	"tally/internal/notary/appointment"
+	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -43,6 +45,12 @@ func spareNotary(c *testcluster.Cluster, name string) *testcluster.Node {
 	n.Start()
 	n.AwaitReady()
 	return n
+}
+
+// appoint gives a stopped voter another notary.
+func appoint(t *testing.T, voter, notary *testcluster.Node) {
+	t.Helper()
+	testkit.Must(t, logtest.Must(appointment.Open(disk.OS{}, voter.DataDir, voter.Name, "")).Appoint(notary.Address, notary.Name, time.Now()))
 }
 
 func cutPower(t *testing.T, nodes []*testcluster.Node) {
@@ -264,13 +272,14 @@ func TestAVoterWithNoNotaryBesideOthersRaisesAnAlarm(t *testing.T) {
 	c.AwaitCleared("notary_missing")
 }
 
-// No command allows it, but a voter's settings can.
+// No command allows it, but the fifth release's settings did.
 func TestANotaryThatTwoVotersShareRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})
 	b := c.Voters[1]
 	b.Stop()
-	b.Start("--notary", c.Notaries[0].Address)
+	appoint(t, b, c.Notaries[0])
+	b.Start()
 	c.AwaitAlarm("b", "notary_shared")
 	c.MustRun("notary", "replace", "b", "--with", c.Notaries[1].Address)
 	c.AwaitCleared("notary_shared")

@@ -100,6 +100,7 @@ func TestReplacedNotariesThatAreRevokedVouchForNoOldCopy(t *testing.T) {
 
 	each(old, (*testcluster.Node).Resume)
 	each(old, func(n *testcluster.Node) { n.AwaitLoggedAlarm("credential_unusable") })
+	each(old, func(n *testcluster.Node) { testkit.Must(t, os.Remove(filepath.Join(n.Dir, "credential.pem"))) }) // That undoes nothing.
 	for i, n := range c.Voters {
 		n.Kill()
 		copies[i]()
@@ -120,7 +121,8 @@ func TestAResumeThatWasInterruptedAfterOneNewNotaryIsRunAgain(t *testing.T) {
 	c.AwaitAlarm("", "notaries_lost")
 	a, b := spareNotary(c, "a-notary-2"), spareNotary(c, "b-notary-2")
 	c.Voters[0].Kill()
-	c.Voters[0].Start("--notary", a.Address) // The command's first step leaves it so.
+	appoint(t, c.Voters[0], a) // The command's first step leaves it so.
+	c.Voters[0].Start()
 	c.Voters[0].AwaitOwnAlarm("voter_unproven")
 	cutPower(t, c.Voters[1:])
 	c.MustRun(resume("--no-witnesses", "--notary", "a="+a.Address, "--notary", "b="+b.Address)...)
@@ -151,14 +153,15 @@ func TestAVoterThatCrashesAsItTakesANewNotaryStillGivesUpItsOldKey(t *testing.T)
 	key := b.Status().GetVoter().GetKey()
 	each(c.Voters, (*testcluster.Node).Kill)
 	oldMark := b.CopyWithMemory()
-	b.Start("--notary", next.Address)
+	appoint(t, b, next)
+	b.Start()
 	b.AwaitOwnAlarm("voter_unproven")
 	b.Kill()
 	newDisk := testcluster.RawCopy(t, b.DataDir)
 	oldMark()
 	newDisk()
 
-	b.Start("--notary", next.Address)
+	b.Start()
 	c.Voters[0].Start()
 	c.Voters[2].Start()
 	b.AwaitReady()

@@ -35,7 +35,7 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		if err != nil {
 			return unlessSilent(err)
 		}
-		if link := voter.notary(); link.GetAddress() == address {
+		if link := voter.notary(); voter.calls(address) {
 			done = Notarized{seat, voter.Name, link.GetName(), address}
 			return checkNotarized(voter)
 		}
@@ -47,13 +47,21 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		}
 		// The voter gives up its key at once, and only these two can admit the next.
 		others := slices.DeleteFunc(slices.Clone(cluster.Voters), func(n Node) bool { return n.Seat == seat })
-		if err := syncs.check(others...); err != nil {
+		if err := syncs.check(others...); err != nil && !o.onlyMoved(ctx, voter, address) {
 			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
 				"If two notaries are lost for good: tally resume --never-restored --notary SEAT=ADDRESS --notary SEAT=ADDRESS", ErrUnreachable, err)
 		}
 		return unlessSilent(o.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: address}))
 	})
 	return done, err
+}
+
+// onlyMoved reports whether the notary at an address is the one that a voter's key is bound to, and no longer answers where it was.
+// The voter then keeps that key.
+func (o *Operator) onlyMoved(ctx context.Context, voter Node, address string) bool {
+	status, _ := o.Status(ctx, address) // One that does not answer has no id.
+	id := status.GetNotary().GetId()
+	return len(id) > 0 && slices.Equal(id, voter.notary().GetBoundTo()) && voter.notary().GetProblem() != ""
 }
 
 // rules are the newest that any voter has in force.
@@ -178,7 +186,7 @@ func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement) error {
 	if err := o.checkNotary(ctx, v.cluster, candidate, address); err != nil {
 		return unlessSilent(fmt.Errorf("%w\nTo use another, %s", err, advice))
 	}
-	if link.GetAddress() != address {
+	if !candidate.calls(address) {
 		return unlessSilent(o.appoint(ctx, candidate, &tallyv1.AppointNotaryRequest{Address: address}))
 	}
 	if !link.GetVouches() {
@@ -195,7 +203,7 @@ var errRehearsed = errors.New("the notaries could be installed")
 func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) error {
 	lacking := maps.Clone(r.Notaries)
 	for _, voter := range cluster.Voters {
-		if voter.notary().GetAddress() == lacking[voter.Seat] {
+		if voter.calls(lacking[voter.Seat]) {
 			delete(lacking, voter.Seat)
 		}
 	}

@@ -16,6 +16,7 @@ type disk struct {
 	keys    []verify.PublicKey
 	home    *rollback.Home
 	trail   rollback.Trail
+	left    rollback.Left
 	damaged bool
 }
 

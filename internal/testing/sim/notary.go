@@ -18,6 +18,7 @@ type notaryHost struct {
 	least     time.Duration // of a trip each way
 	downUntil time.Duration
 	gone      bool
+	misplaced bool
 }
 
 func (w *world) newNotary() *notaryHost {
@@ -68,19 +69,45 @@ func (m *machine) askNotary(stamp rollback.Stamp) (rollback.Notarised, notary.Ve
 	request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
 	verdict := m.notary.decide(m.identity, request).Verdict
 	if verdict == notary.Stale {
-		m.refused("starts refused by a notary")
+		m.refused("starts refused by a notary", binding)
+	}
+	if verdict == notary.Unknown {
+		m.disk.left = m.disk.left.With(request)
 	}
 	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict
+}
+
+// askAboutLeft is a start's last call, and reports whether the start may go on.
+func (m *machine) askAboutLeft(history *verify.History) bool {
+	var kept []notary.Binding
+	for _, key := range rollback.KeysToKeep(m.disk.keys, history) {
+		kept = append(kept, m.w.bindings[key])
+	}
+	for _, request := range m.disk.left.Open(kept) {
+		if m.notary.decide(m.identity, request).Verdict == notary.Stale {
+			m.refused("starts refused by a record that was left", request.Binding)
+			return false
+		}
+	}
+	return true
+}
+
+// notarysCertificate is zero if it has none to show.
+func (m *machine) notarysCertificate() verify.Certificate {
+	if m.notary == nil {
+		return verify.Certificate{}
+	}
+	return m.notary.Introduce(m.identity, m.w.truth.genesis.ID()).Certified
 }
 
 // harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.
 func (m *machine) harm() { m.harmed, m.unharmed = true, nil }
 
 // refused erases the keys, as the voter does. No crash, power cut or failing notary may bring a true disk to that.
-func (m *machine) refused(how string) {
+func (m *machine) refused(how string, by notary.Binding) {
 	w := m.w
 	w.note(how, m.identity)
-	if !m.harmed || slices.Contains(m.unharmed, m.newestBinding().Record) {
+	if !m.harmed || slices.Contains(m.unharmed, by.Record) {
 		w.fail("liveness", "its notary refuses the true disk of %s", m.identity)
 	}
 	m.disk.keys, m.whole = nil, nil
@@ -140,7 +167,7 @@ func (m *machine) takeAnswer(answer notary.Answer) {
 		m.step(m.core.Notarised)
 	case notary.Stale:
 		if m.crash(); m.w.oneIn(2) { // or it dies before it has recorded that
-			m.refused("running voters refused by a notary")
+			m.refused("running voters refused by a notary", m.newestBinding())
 		}
 	case notary.Unknown:
 		m.w.note("new notaries met", m.identity)
@@ -167,6 +194,23 @@ func (w *world) emptyNotary(m *machine) {
 		w.fill(m.notary.ID[:])
 		clear(m.notary.Records)
 	}
+}
+
+// misplaceNotary runs a notary on an empty folder for a while, and then on its true one.
+func (w *world) misplaceNotary(m *machine) {
+	n := m.notary
+	if n == nil || n.misplaced {
+		return
+	}
+	w.note("notaries on the wrong folder", m.identity)
+	state := notary.State{ID: n.ID, Records: maps.Clone(n.Records)}
+	w.emptyNotary(m)
+	n.misplaced = true
+	w.after(w.upTo(200*ms), func() {
+		if n.misplaced = false; !w.calm {
+			n.State = state
+		}
+	})
 }
 
 // replaceNotary may also give a voter its first. The old one runs on, for any snapshot that still knows it.
@@ -223,7 +267,7 @@ func (w *world) healNotaries() {
 	}
 }
 
-// needsOperator is false while the voters must go on by themselves: all three are there with notaries, and two are vouched for.
+// needsOperator is false while the voters must go on by themselves: all three are there, and are vouched for.
 func (w *world) needsOperator() bool {
 	vouched := 0
 	for _, seat := range w.newestMembers().Seats {
@@ -234,7 +278,7 @@ func (w *world) needsOperator() bool {
 		}
 		vouched += count(m.process == nil || m.vouched())
 	}
-	return vouched < 2
+	return vouched < verify.Seats
 }
 
 func (m *machine) vouched() bool {

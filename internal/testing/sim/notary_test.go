@@ -197,8 +197,7 @@ func TestADeadNotaryStopsOnlyItsVoter(t *testing.T) {
 	s.wantReceipts(3*time.Second, s.machines[b], s.machines[c])
 	s.replaceNotary(s.machines[a])
 	s.wantReceipts(3*time.Second, s.machines...)
-	s.cutPower(nil)
-	s.emptyNotary(s.machines[c]) // So the next start rests on the new notary.
+	s.cutPower(nil) // The next start rests on the new notary too.
 	s.wantReceipts(3*time.Second, s.machines...)
 }
 

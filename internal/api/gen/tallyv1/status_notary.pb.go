@@ -30,7 +30,11 @@ type NotaryStatus struct {
 	Requests uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
 	Syncs    uint64 `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// The time that those syncs took.
-	SyncSeconds   float64 `protobuf:"fixed64,4,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	SyncSeconds float64 `protobuf:"fixed64,4,opt,name=sync_seconds,json=syncSeconds,proto3" json:"sync_seconds,omitempty"`
+	// Names this life of its data. A reset changes it.
+	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	// The newest certificate in its records, or empty.
+	Certificate   []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +97,20 @@ func (x *NotaryStatus) GetSyncSeconds() float64 {
 	return 0
 }
 
+func (x *NotaryStatus) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *NotaryStatus) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 // NotaryLink is a voter's connection to its notary.
 type NotaryLink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -106,8 +124,14 @@ type NotaryLink struct {
 	// Counts since the start: requests answered, and the time that they took.
 	Requests       uint64  `protobuf:"varint,5,opt,name=requests,proto3" json:"requests,omitempty"`
 	RequestSeconds float64 `protobuf:"fixed64,6,opt,name=request_seconds,json=requestSeconds,proto3" json:"request_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Another notary than the appointed one answers at the address.
+	Stranger bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	// The id of the notary that the voter's newest key is bound to, or empty.
+	BoundTo []byte `protobuf:"bytes,8,opt,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
+	// The certificate that the notary last showed, or empty.
+	Certificate   []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NotaryLink) Reset() {
@@ -182,16 +206,39 @@ func (x *NotaryLink) GetRequestSeconds() float64 {
 	return 0
 }
 
+func (x *NotaryLink) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
+}
+
+func (x *NotaryLink) GetBoundTo() []byte {
+	if x != nil {
+		return x.BoundTo
+	}
+	return nil
+}
+
+func (x *NotaryLink) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"{\n" +
+	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"\xad\x01\n" +
 	"\fNotaryStatus\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x14\n" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\x12!\n" +
-	"\fsync_seconds\x18\x04 \x01(\x01R\vsyncSeconds\"\xb3\x01\n" +
+	"\fsync_seconds\x18\x04 \x01(\x01R\vsyncSeconds\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\x12 \n" +
+	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\x8c\x02\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -199,7 +246,10 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
 	"\avouches\x18\x04 \x01(\bR\avouches\x12\x1a\n" +
 	"\brequests\x18\x05 \x01(\x04R\brequests\x12'\n" +
-	"\x0frequest_seconds\x18\x06 \x01(\x01R\x0erequestSecondsB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x0frequest_seconds\x18\x06 \x01(\x01R\x0erequestSeconds\x12\x1a\n" +
+	"\bstranger\x18\a \x01(\bR\bstranger\x12\x19\n" +
+	"\bbound_to\x18\b \x01(\fR\aboundTo\x12 \n" +
+	"\vcertificate\x18\t \x01(\fR\vcertificateB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_notary_proto_rawDescOnce sync.Once

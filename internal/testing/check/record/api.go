@@ -246,7 +246,8 @@ type Status struct {
 		Proven     bool   `json:"proven"`
 		Key        []byte `json:"key"`
 		Notary     struct {
-			Vouches bool `json:"vouches"`
+			Vouches bool   `json:"vouches"`
+			Problem string `json:"problem"`
 		} `json:"notary"`
 	} `json:"voter"`
 	Notary struct {

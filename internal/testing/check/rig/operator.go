@@ -21,7 +21,7 @@ func (n *node) shake() {
 }
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
-// After any other fault, and with notaries after any that leaves all three and their notaries running, the voters must recover alone.
+// After any other fault, and with notaries after any that leaves all three and their notaries running with their data, the voters must recover alone.
 // The word is true, since faults keep two disks current,
 // and a disaster holds the word back.
 func (r *Rig) attend(ctx context.Context) {
@@ -39,10 +39,24 @@ func (r *Rig) lookIn(ctx context.Context) {
 	switch absent := r.absent.Load(); {
 	case absent != nil && waiting > 0:
 		r.resume(ctx, "--without", absent.seat())
-	case waiting < 2 || r.unattended.Load():
+	case waiting < 2 || r.unattended.Load() && !r.amidLoss(ctx):
 	default:
 		r.resume(ctx)
 	}
+}
+
+// amidLoss reports that a notary answers and does not vouch for its voter, while the schedule has taken a voter's data or a notary's.
+// R17 then asks for the operator.
+func (r *Rig) amidLoss(ctx context.Context) bool {
+	lost := slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+		status, err := r.status(ctx, n)
+		return err == nil && len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
+	})
+	if lost && r.loss.TryLock() {
+		r.loss.Unlock()
+		return false
+	}
+	return lost
 }
 
 // resume follows the runbook's table of what the command says. What its own faults do not explain fails the schedule.

@@ -208,6 +208,11 @@ func (c *Cluster) AddNode(name string, role pki.Roles) *Node {
 // PlanVoter returns a voter whose folder some command is going to make.
 func (c *Cluster) PlanVoter(name string) *Node { return c.newNode(name, pki.Voter) }
 
+// PlanNotary does the same for such a voter's notary.
+func (c *Cluster) PlanNotary(voter string) *Node {
+	return c.newNode(site.NotaryName(voter), pki.Notary)
+}
+
 // Reload takes up a new genesis in the admin's folder.
 func (c *Cluster) Reload() {
 	c.t.Helper()

@@ -1,0 +1,141 @@
+package operator_test
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// awaitNotaryProblem waits until a voter says why its notary is of no use.
+func awaitNotaryProblem(c *testcluster.Cluster, voter *testcluster.Node, words string) {
+	c.Await(func() error {
+		if problem := voter.AwaitOwnAlarm("notary_unreachable").GetDetail(); !strings.Contains(problem, words) {
+			return errors.New(problem)
+		}
+		return nil
+	})
+}
+
+// crossNotaries has each of the first two listen at the other's address, and returns what puts that right.
+func crossNotaries(c *testcluster.Cluster) (mend func()) {
+	two := c.Notaries[:2]
+	each(two, (*testcluster.Node).Kill)
+	two[0].Start("--address", two[1].Address)
+	two[1].Start("--address", two[0].Address)
+	return func() {
+		each(c.Voters[:2], func(n *testcluster.Node) { awaitNotaryProblem(c, n, "is not this voter's notary") })
+		each(two, (*testcluster.Node).Kill)
+		each(two, start)
+	}
+}
+
+func TestCrossedNotariesCostNoKey(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	key := c.Voters[0].Status().GetVoter().GetKey()
+	crossNotaries(c)()
+	c.MustRun("status", "--wait")
+	if !slices.Equal(key, c.Voters[0].Status().GetVoter().GetKey()) {
+		t.Error("it has given up its key on a stranger's word")
+	}
+}
+
+func TestRestoredVotersThatFirstMeetTheWrongNotaryAreFoundOut(t *testing.T) {
+	t.Parallel()
+	for name, mislead := range map[string]func(*testing.T, *testcluster.Cluster) (mend func()){
+		"another's": func(_ *testing.T, c *testcluster.Cluster) func() { return crossNotaries(c) },
+		"their own, on an empty folder": func(t *testing.T, c *testcluster.Cluster) func() {
+			putBack := copyStoppedDisks(t, c.Notaries)
+			each(c.Notaries, func(n *testcluster.Node) { n.Start(); resetNotary(t, c, n) })
+			return func() {
+				each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("voter_unproven") })
+				each(votersAndNotaries(c), (*testcluster.Node).Kill)
+				putBack()
+				each(votersAndNotaries(c), start)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{})
+			restore := copyStoppedDisks(t, c.Voters)
+			each(c.Voters, start)
+			mustSave(t, c, "pay Alice")
+			each(c.Voters, (*testcluster.Node).Kill)
+			restore()
+			mend := mislead(t, c)
+			each(c.Voters, start)
+			mend()
+			each(c.Voters, func(n *testcluster.Node) { awaitLoss(c, n) })
+			forget(t, c)
+			c.MustFail(exitVetoed, resume("--no-witnesses", "--old-host-off"), "nothing was resumed")
+		})
+	}
+}
+
+func awaitLoss(c *testcluster.Cluster, voter *testcluster.Node) {
+	c.Await(func() error {
+		if !strings.Contains(voter.Log(), "has recorded votes that its data folder lacks") {
+			return errors.New(voter.Name + " passes for current")
+		}
+		return nil
+	})
+}
+
+func TestANotaryThatSucceedsAnotherAtItsAddressMustBeAppointed(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	next := c.AddNode("b-notary-2", pki.Notary)
+	c.Notaries[1].Kill()
+	next.Address = c.Notaries[1].Address
+	next.Start("--address", next.Address)
+	awaitNotaryProblem(c, c.Voters[1], "is not this voter's notary")
+	c.MustRun("notary", "replace", "b", "--with", next.Address)
+	mustUse(t, c.Voters[1], next)
+}
+
+func TestNotariesThatMoveInAPowerCutNeedNoWord(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	cutPower(t, c.Voters)
+	for i, n := range c.Notaries[:2] {
+		n.Address = c.PlanVoter("elsewhere-" + n.Name).Address
+		n.Start("--address", n.Address)
+		c.Await(func() error { // The first cannot end while the log stands.
+			out := c.Run("notary", "replace", c.Voters[i].Name, "--with", n.Address, "--timeout", "3s")
+			if c.Voters[i].Status().GetVoter().GetNotary().GetAddress() != n.Address {
+				return errors.New(out.Stderr)
+			}
+			return nil
+		})
+	}
+	mustSave(t, c, "pay Alice")
+}
+
+// The old notaries' records stand where the voters' copies do, and they never hear that they were replaced.
+func TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old := c.Notaries[:2]
+	each(old, (*testcluster.Node).Kill)
+	restore := copyStoppedDisks(t, c.Voters)
+	each(c.Voters, start)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun("status", "--wait")
+	mustSave(t, c, "pay Alice")
+	each(c.Voters, (*testcluster.Node).Kill)
+	restore()
+	each(slices.Concat(old, c.Voters), start)
+	forget(t, c)
+	word := resume("--no-witnesses", "--old-host-off")
+	c.MustFail(exitVetoed, word, "c-notary holds a certificate")
+	c.Voters[2].Kill()
+	c.MustFail(exitVetoed, append(word, "--without", "c"), "c-notary holds a certificate")
+	c.Voters[2].Start()
+	mustStayStopped(t, c)
+}

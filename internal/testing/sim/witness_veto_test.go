@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/internal/notary"
+)
+
+// copyRegion returns what reboots a voter, and puts its disk and its notary back to this moment.
+func (s *bench) copyRegion(m *machine) (restore func()) {
+	copied, n, records := m.disk.copy(), m.notary, maps.Clone(m.notary.Records)
+	return func() {
+		s.reboot(m)
+		m.disk, m.notary, n.Records = copied, n, records
+		m.harm()
+	}
+}
+
+func (s *bench) haltAll() {
+	for _, m := range s.machines {
+		m.halt()
+	}
+	s.pass(time.Second) // until no message is under way
+}
+
+// falseWord gives all three voters a permit, and returns their refusals.
+func (s *bench) falseWord() (err error) {
+	permit := consensus.Permit{ID: 1, Epoch: s.report(a).Membership.Epoch}
+	for i, m := range s.machines {
+		permit.Keys[i] = m.core.Disk().Key
+	}
+	for _, m := range s.machines {
+		m.step(func(consensus.Clock) { err = errors.Join(err, m.core.Resume(permit)) })
+	}
+	return err
+}
+
+// The third voter was away, and the second's notary is new, so no witness is left.
+func TestARestoredRegionBesideAVoterThatIsNotVouchedForWaits(t *testing.T) {
+	t.Parallel()
+	for _, wiped := range []bool{true, false} {
+		s := newNotarised(t)
+		s.machines[c].halt()
+		s.pass(time.Second)
+		first, second := s.copyRegion(s.machines[a]), s.copyRegion(s.machines[b])
+		s.pass(time.Second)
+		s.haltAll()
+		first()
+		second()
+		if s.emptyNotary(s.machines[b]); wiped {
+			s.machines[b].disk = disk{}
+		}
+		switchOn(s.machines...)
+		s.wantStandstill(10 * time.Second)
+	}
+}
+
+func TestAWitnessHasItsTimeOnceTheNetworkIsUp(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	restores := []func(){s.copyRegion(s.machines[a]), s.copyRegion(s.machines[b]), s.copyRegion(s.machines[c])}
+	s.cutPower(nil)
+	s.wantReceipts(3*time.Second, s.machines...)
+	newest := last(s.machines[a].blocks)
+	s.haltAll()
+	for i, restore := range restores {
+		restore()
+		s.link(i, (i+1)%3, cut)
+		s.after(6*time.Second, func() { s.link(i, (i+1)%3, 20*ms) })
+	}
+	switchOn(s.machines...)
+	s.after(7500*ms, func() { s.machines[c].meet(newest.Certificate) })
+	s.wantStandstill(15 * time.Second)
+}
+
+// Two notaries were replaced, and come back with their voters' copies. Only the first seat's has followed the log.
+func TestOneSoundNotaryOutweighsTwoStaleOnes(t *testing.T) {
+	t.Parallel()
+	goBack := func(t *testing.T) *bench {
+		t.Parallel()
+		s := newNotarised(t)
+		s.haltAll()
+		revert := s.goBack()
+		s.replaceNotary(s.machines[b])
+		s.replaceNotary(s.machines[c])
+		switchOn(s.machines...)
+		s.pass(3 * time.Second)
+		s.resume(s.machines[b])
+		s.wantReceipts(5*time.Second, s.machines...)
+		s.pass(time.Second)
+		for _, n := range s.notaries {
+			n.gone = false
+		}
+		revert()
+		return s
+	}
+	t.Run("in a start and a resume", func(t *testing.T) {
+		s := goBack(t)
+		s.cutPower(nil)
+		s.wantStandstill(5 * time.Second)
+		if err := s.falseWord(); !errors.Is(err, consensus.ErrVetoed) {
+			t.Errorf("a false word gets %v", err)
+		}
+		s.wantStandstill(5 * time.Second)
+	})
+	t.Run("in a readmission", func(t *testing.T) { // With their marks, the other two are a whole old quorum.
+		s := goBack(t)
+		s.link(b, c, cut)
+		s.pass(500 * ms)
+		m := s.machines[a]
+		for range 100 {
+			s.pass(ms)
+			now := m.clock()
+			now.Mono += 70 * ms
+			for _, e := range m.clone().core.Flush(now).Messages {
+				if status, ok := consensus.Bare(e.Message).(*consensus.Status); ok {
+					if status.Generation == s.report(a).Membership.Seats[a].Generation || !s.report(a).Seats[b].Proven {
+						t.Errorf("it asks for a key, or its peers are not proven:\n%s", s.describe())
+					}
+					return
+				}
+			}
+		}
+		t.Error("it sends no status")
+	})
+}
+
+func TestANotaryThatFirstRanOnTheWrongFolderStillFindsItsVoterOut(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	revert := s.goBack()
+	s.cutPower(nil) // New keys, so that no signature shows the loss.
+	s.wantReceipts(3*time.Second, s.machines...)
+	s.pass(time.Second)
+	m := s.machines[a]
+	revert()
+	s.cutPower(nil)
+	sound := notary.State{ID: m.notary.ID, Records: maps.Clone(m.notary.Records)}
+	s.emptyNotary(m)
+	if s.pass(time.Second); m.core.Disk().Lost {
+		t.Fatal("it is found out with no notary, so this tests nothing")
+	}
+	m.notary.State = sound
+	m.crash()
+	if s.pass(time.Second); !m.core.Disk().Lost {
+		t.Errorf("its disk passes for current:\n%s", s.describe())
+	}
+}
