@@ -19,7 +19,7 @@ type syncPoint struct {
 
 func (c *Core) requestSync() {
 	j := &c.journal
-	if j.syncing.stamp != 0 || j.needed <= j.synced && j.unsynced < maxUnsynced/2 {
+	if j.syncing.stamp != 0 || j.needed <= j.synced && j.unsynced < maxUnsynced/2 || c.cfg.AwaitPeer && c.seated() {
 		return
 	}
 	mark := c.guard.BeginSync(j.written+1, c.permit.ID != 0)
@@ -75,6 +75,9 @@ func (c *Core) becomeDurable(point syncPoint) {
 	}
 	j.held = slices.Delete(j.held, 0, n)
 }
+
+// MetPeer says that this process has reached another voter.
+func (c *Core) MetPeer() { c.cfg.AwaitPeer = false }
 
 // Connecting comes before a new connection to a peer carries anything. A machine that has gone back to a snapshot must
 // connect anew, and could then fill a batch's number or propose in a slot a second time, since neither waits for a sync.

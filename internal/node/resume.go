@@ -39,13 +39,18 @@ func (n *node) checkVolume() error {
 	return config.CheckVolume(n.Settings)
 }
 
-func (n *node) noteVolume() {
-	if !n.isVoter() {
-		return
+// noteVolume waits until the data folder holds a listed key. An empty volume that was mounted by mistake must not pass for the true one.
+func (n *node) noteVolume(ctx context.Context) error {
+	for !n.voter.HoldsListedKey() {
+		if !wait.Sleep(ctx, hearEvery) {
+			return nil
+		}
 	}
 	if err := mark.NoteVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data); err != nil {
 		n.Logger.Warn("this voter cannot note its volume, so it would take a bare mount point for a wiped disk; start it only once that is mounted", "cause", err)
 	}
+	<-ctx.Done()
+	return nil
 }
 
 // testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.

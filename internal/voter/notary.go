@@ -156,6 +156,7 @@ func (s *session) awaitFirstNotary(ctx context.Context) error {
 
 // connecting comes before a new connection to a peer carries anything.
 func (v *Voter) connecting() {
+	v.metPeer.Store(true)
 	if s := v.session.Load(); s != nil && s.notarised {
 		s.step(s.core.Connecting)
 	}

@@ -47,7 +47,8 @@ func (s Standing) LossMark() Mark { return Mark{Floor: s.Floor} }
 func SnapshotMark() Mark { return Mark{Floor: beyondAll} }
 
 // Assess applies R9 to what a start finds: the mark or nil, the journal's last stamp, the keys on the disk,
-// and whether synced data was damaged.
+// and whether synced data was damaged. The caller first erases a damaged folder's keys, so that the loss stays with
+// that folder. The mark must not bear it, since the true folder may be another.
 //
 // A key is kept only if the disk has been whole ever since the key was made. The voter is
 // then proven in exactly the terms whose membership lists that key.
@@ -59,7 +60,7 @@ func Assess(mark *Mark, last Stamp, keys []verify.PublicKey, damaged bool, histo
 	s := Standing{Floor: floor, Anchored: last.contains(floor), AfterLoss: last.AfterLoss}
 	switch {
 	case damaged:
-		return Standing{Cause: CauseDamaged, Floor: beyondAll, Lost: true}
+		return Standing{Cause: CauseDamaged, Floor: floor, Lost: true}
 	case len(keys) == 0:
 		return Standing{Cause: CauseNoKeys, Floor: floor, Lost: true}
 	case mark == nil:

@@ -225,13 +225,45 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	if err := r.checkEach(ctx, cluster, lacking); err != nil {
 		return err
 	}
+	if err := r.checkBeforeNewNotaries(ctx, cluster); err != nil {
+		return err
+	}
 	if r.DryRun {
 		r.found.Needed, r.found.NewNotaries = true, lacking
 		return errRehearsed
 	}
 	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
 	voter, _ := cluster.holderOf(seat) // checkEach has found it.
+	r.appointed = true
 	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
+}
+
+// checkBeforeNewNotaries calls the roll before anything is changed, since the old notaries' return ends the outage only until then.
+// A voter that has waited for its notary since its start cannot judge its disk, so then only the witnesses' attendance is checked.
+func (r *resumption) checkBeforeNewNotaries(ctx context.Context, cluster Cluster) error {
+	if r.appointed {
+		return nil
+	}
+	if _, err := r.examineAll(ctx, cluster, nil); err == nil {
+		_, _, err := r.judgeDisks(ctx, cluster)
+		return err
+	}
+	learners, _, err := r.gatherWitnesses(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	var disks []Disk
+	for _, voter := range cluster.Voters {
+		disks = append(disks, Disk{Size: voter.Status.GetVerifiedIndex(), found: &tallyv1.ExamineResponse{LogTimeMs: voter.Status.GetLogTimeMs()}})
+	}
+	tip, err := r.Folder.witnessTip(cluster.ID, endOf(disks))
+	if err != nil {
+		return err
+	}
+	r.found.Disks = disks
+	defer func() { r.found.Disks = nil }() // They have not been judged, so they are not shown.
+	r.countLearners(learners, tip)
+	return cmp.Or(r.checkUnheard(learners, disks), r.checkAttendance())
 }
 
 // checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must vouch for their disks.

@@ -1,0 +1,79 @@
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tally/internal/storage/mark"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// runAlone starts each voter by itself, until it has judged its folder.
+func runAlone(voters []*testcluster.Node, flags ...string) {
+	each(voters, func(n *testcluster.Node) {
+		n.Start(flags...)
+		n.AwaitOwnAlarm("voter_unproven")
+		n.Stop()
+	})
+}
+
+func TestAStartOnADamagedCopyLeavesTheTrueDiskCurrent(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Voters, (*testcluster.Node).Kill)
+	for i, n := range c.Voters[:2] {
+		putBack := testcluster.RawCopy(t, n.DataDir)
+		testkit.Must(t, os.Truncate(filepath.Join(n.DataDir, "keys", "signing"), 40))
+		runAlone(c.Voters[i : i+1])
+		putBack()
+	}
+	each(c.Voters, start)
+	mustSave(t, c, "pay Alice")
+}
+
+func TestACopyThatRunsAloneLeavesTheTrueDiskCurrent(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	putBack := copyStoppedDisks(t, c.Voters)
+	for range 2 {
+		runAlone(c.Voters[:2], "--mark-dir", testcluster.MemoryDir(t))
+	}
+	putBack()
+	each(c.Voters, start)
+	mustSave(t, c, "pay Alice")
+}
+
+func TestAStartOnAnEmptyFolderLeavesTheNoteOfTheTrueVolume(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Voters, (*testcluster.Node).Kill)
+	path, note := filepath.Join(c.Voters[0].Dir, mark.VolumeFile), `{"data":"/true/data","mounted_at":"/true"}`
+	testkit.Must(t, os.WriteFile(path, []byte(note), 0o600))
+	c.Voters[0].Wipe()
+	runAlone(c.Voters[:1])
+	if now, err := os.ReadFile(path); string(now) != note {
+		t.Errorf("the note is now %q, %v", now, err)
+	}
+}
+
+func TestARefusedResumeAppointsNoNotary(t *testing.T) {
+	t.Parallel()
+	for name, rebooted := range map[string]bool{"while the voters run": false, "in a power cut": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{Learners: 1})
+			each(append(c.Learners, c.Notaries[:2]...), (*testcluster.Node).Kill)
+			if rebooted {
+				cutPower(t, c.Voters)
+			}
+			c.AwaitAlarm("", "notaries_lost")
+			install := resume("--timeout", "3s", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)
+			c.AwaitFailure(exitVetoed, install, "learners answered")
+			c.AwaitFailure(exitVetoed, append(install, "--dry-run"), "learners answered")
+			each(c.Notaries[:2], start)
+			mustSave(t, c, "pay Alice")
+		})
+	}
+}
