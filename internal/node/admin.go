@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 
@@ -66,6 +67,11 @@ func refusal(ctx context.Context, err error) error {
 func (c voterControl) Move(ctx context.Context) error {
 	if err := c.api.Vouch(ctx); err != nil {
 		return err
+	}
+	if notary := c.notary.client.Load(); notary != nil {
+		if err := config.CheckNotary(notary.Status().Address, c.Settings.Address); err != nil {
+			return refusal(ctx, fmt.Errorf("first give this voter another notary with tally notary replace: %w", err))
+		}
 	}
 	c.Logger.Info("asked to list this voter's address", "by", pki.IdentityFrom(ctx).Name, "address", c.Settings.Address)
 	return refusal(ctx, c.voter.Move())

@@ -2,6 +2,8 @@ package operator_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -138,4 +140,20 @@ func TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor(t *testing.T) {
 	c.MustFail(exitVetoed, append(word, "--without", "c"), "c-notary holds a certificate")
 	c.Voters[2].Start()
 	mustStayStopped(t, c)
+}
+
+func TestAWipedVoterOpensNoRecordAtItsReplacedNotary(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	b, next := c.Voters[1], spareNotary(c, "b-notary-2")
+	c.MustRun("notary", "replace", "b", "--with", next.Address)
+	mustSave(t, c, "pay Alice", c.Voters...)
+	b.Kill()
+	b.Wipe()
+	b.Start()
+	c.MustRun("status", "--wait")
+	mustUse(t, b, next)
+	if records, err := os.ReadDir(filepath.Join(c.Notaries[1].DataDir, "records")); len(records) != 1 {
+		t.Errorf("the old notary has the records %v, %v", records, err)
+	}
 }
