@@ -61,7 +61,7 @@ type Word struct {
 	Echoed     uint64 // the run of this voter that it has heard
 
 	HasNotary, Vouched bool
-	Held                     position.Position
+	Held               position.Position
 }
 
 // Guard watches one running core.

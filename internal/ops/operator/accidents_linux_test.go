@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,12 +71,35 @@ func (a *accidents) dawdle(most time.Duration) {
 }
 
 // perhapsCutPower takes everything down before the cluster has got over an accident.
-func (a *accidents) perhapsCutPower() {
-	if a.random.IntN(2) == 0 {
+func (a *accidents) perhapsCutPower() (cut bool) {
+	if cut = a.random.IntN(2) == 0; cut {
 		a.dawdle(time.Second)
 		a.note("  and a power cut")
 		cutPower(a.t, votersAndNotaries(a.Cluster))
 	}
+	return cut
+}
+
+// perhapsCutPowerAmidLoss is for an accident that leaves a voter with no notary's word until it is readmitted.
+func (a *accidents) perhapsCutPowerAmidLoss() {
+	if a.perhapsCutPower() {
+		a.resumeIfAsked()
+	}
+}
+
+// resumeIfAsked follows the runbook "A power cut". The word is true.
+func (a *accidents) resumeIfAsked() {
+	a.Await(func() error {
+		out := a.Run("status")
+		if strings.Contains(out.Stdout, "resume_needed") {
+			a.note("  and a resume")
+			out = a.Run(resume("--no-witnesses", "--old-host-off")...)
+		}
+		if out.Code != 0 {
+			return fmt.Errorf("%+v", out)
+		}
+		return nil
+	})
 }
 
 func (a *accidents) powerCut() {
@@ -111,7 +135,7 @@ func (a *accidents) lose(voters []*testcluster.Node, harm func(int, *testcluster
 	}
 	each(voters, start)
 	if len(voters) == 1 {
-		a.perhapsCutPower()
+		a.perhapsCutPowerAmidLoss()
 		return
 	}
 	forget(a.t, a.Cluster)
@@ -162,7 +186,7 @@ func (a *accidents) restore(nodes ...*testcluster.Node) {
 	each(nodes, (*testcluster.Node).Kill)
 	putBack()
 	each(nodes, start)
-	a.perhapsCutPower()
+	a.perhapsCutPowerAmidLoss()
 }
 
 func (a *accidents) restoreRegion() {
@@ -176,7 +200,7 @@ func (a *accidents) resetNotary() {
 	n := a.some(a.Notaries)[0]
 	a.note("reset of", n)
 	resetNotary(a.t, a.Cluster, n)
-	a.perhapsCutPower()
+	a.perhapsCutPowerAmidLoss()
 }
 
 func (a *accidents) pauseNotaries() {
@@ -215,6 +239,7 @@ func (a *accidents) replaceNotaryInAPowerCut() {
 	a.dawdle(500 * time.Millisecond)
 	cutPower(a.t, append(votersAndNotaries(a.Cluster), next))
 	command.Wait()
+	a.resumeIfAsked()
 	a.MustRun(replace...)
 	old.Kill()
 	a.Notaries[seat] = next
@@ -247,7 +272,7 @@ func (a *accidents) restartALostVoter() {
 		voter.Kill()
 	}
 	voter.Start()
-	a.perhapsCutPower()
+	a.perhapsCutPowerAmidLoss()
 }
 
 func (a *accidents) swapVoter() {

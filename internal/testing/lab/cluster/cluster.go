@@ -168,7 +168,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	var group errgroup.Group
 	attending, leave := context.WithCancel(ctx)
 	defer leave()
-	if c.HasOperator() {
+	if c.HasOperator() && c.Scenario.NoNotaries {
 		c.background.Go(func() { c.attendFirstStart(attending) })
 	}
 	for _, node := range c.Nodes {

@@ -13,15 +13,22 @@ import (
 
 const attendEvery = 50 * time.Millisecond
 
-// HasOperator reports whether this is the one machine of the run that issues permits. Voters with notaries get none.
+// HasOperator reports whether this is the one machine of the run that issues permits.
 func (c *Cluster) HasOperator() bool {
-	return c.Scenario.NoNotaries && len(c.Layout.Clients) > 0 && c.Layout.Clients[0] == c.Machine
+	return len(c.Layout.Clients) > 0 && c.Layout.Clients[0] == c.Machine
 }
 
 // Proven asks a seat's holder whether it is. It is not known of one that does not answer, or that takes no permits.
 func (c *Cluster) Proven(ctx context.Context, seat scenario.Region) (proven, known bool) {
 	status, _ := c.Holder(seat).Status(ctx)
 	return status.GetVoter().GetProven(), status.GetVoter().GetSeat() != "" && status.GetMarkVersion() > 0
+}
+
+// Unvouched reports whether a seat's holder has started under a notary that answers, and does not vouch for it.
+func (c *Cluster) Unvouched(ctx context.Context, seat scenario.Region) bool {
+	status, _ := c.Holder(seat).Status(ctx)
+	link := status.GetVoter().GetNotary()
+	return len(status.GetVoter().GetKey()) > 0 && link.GetProblem() == "" && !link.GetVouches()
 }
 
 // Resume runs "tally resume". The lab's power cut is no reboot, so its voters take it for a move to another host.

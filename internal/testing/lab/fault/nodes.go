@@ -73,6 +73,9 @@ func (p *player) land(ctx context.Context, b *blow) {
 		return
 	}
 	p.hit(b.play, b.node, b.seat)
+	if b.loss != nil {
+		p.bereft.add(b.seat, 1)
+	}
 	if b.loss != nil && b.notaries {
 		defer p.awaitNewKey(ctx, b.seat)()
 	}

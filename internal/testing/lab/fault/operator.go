@@ -3,6 +3,7 @@ package fault
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 
 	"tally/internal/base/wait"
@@ -33,7 +34,7 @@ func (s *shaken) list() map[scenario.Region]int {
 }
 
 // attend plays the operator, who resumes the cluster only when the scenario itself has left two voters unproven.
-// After any other fault the voters must recover alone.
+// With notaries, one must also lack its notary's word after a loss of data. After any other fault the voters must recover alone.
 func (p *player) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*pollEvery) {
 		seats, waiting := p.shaken.list(), 0
@@ -47,7 +48,8 @@ func (p *player) attend(ctx context.Context) {
 				waiting++
 			}
 		}
-		if waiting < 2 {
+		unvouched := func(seat scenario.Region) bool { return p.Unvouched(ctx, seat) }
+		if waiting < 2 || !p.Scenario.NoNotaries && !slices.ContainsFunc(slices.Collect(maps.Keys(p.bereft.list())), unvouched) {
 			continue
 		}
 		if err := p.Resume(ctx); err == nil {

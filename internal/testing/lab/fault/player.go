@@ -58,6 +58,7 @@ type player struct {
 	losses  []*loss
 	backups []*backup
 	shaken  shaken
+	bereft  shaken // the seats whose voter or notary has lost data
 
 	mu       sync.Mutex // guards what follows, and each play's record
 	failures []string
