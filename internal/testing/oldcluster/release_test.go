@@ -180,7 +180,7 @@ func TestAVoterWithDamageThatItHasNotFoundIsNoCopy(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"release", "restore"} {
 		t.Run(how, func(t *testing.T) {
-			c := newOld(t, 0)
+			c := newOldWith(t, testcluster.Options{})
 			c.retaining = nil
 			a, backup := c.Voters[0], filepath.Join(t.TempDir(), "backup")
 			c.start(t)
