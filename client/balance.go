@@ -82,7 +82,7 @@ func (b Balance) reply(account uint64) reply[Balance] {
 
 // ProvedBalance is Balance by a state hash, which a statement can rest on too. It waits for the next, which takes about a second.
 func (r *Reader) ProvedBalance(ctx context.Context, account uint64, fresh Freshness) (Balance, error) {
-	said, err := r.hashedBalance(ctx, account, asFreshAsAsked, fresh)
+	said, err := r.hashedBalance(ctx, account, pastAllShown, fresh)
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return Balance{}, err
 	}
@@ -110,8 +110,12 @@ func (a balanceAnswer) proved(fresh Freshness) (Balance, error) {
 	return Balance{a.Proved.Account, verified, a.Proved}, err
 }
 
-// asFreshAsAsked has hashedBalance wait for a state hash that meets the read's freshness.
-const asFreshAsAsked = math.MaxUint64
+const (
+	// asFreshAsAsked has hashedBalance wait for a state hash that meets the read's freshness.
+	asFreshAsAsked = math.MaxUint64
+	// pastAllShown also has it cover the node's log, so that the balance is no older than any answer before it.
+	pastAllShown = asFreshAsAsked - 1
+)
 
 // hashedBalance waits for a state hash over at least so many entries. The error is [ErrNotFound] if the account was not open there.
 func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh Freshness) (balanceAnswer, error) {
@@ -120,8 +124,8 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 	}
 	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (balanceAnswer, error) {
 		request, needed := &tallyv1.GetBalanceRequest{Account: &account, ProvedIndex: least}, Freshness{MinIndex: least}
-		if least == asFreshAsAsked {
-			request.ProvedIndex, request.Wait, needed = max(fresh.MinIndex, 1), fresh.MinIndex == 0 || fresh.MaxStaleness > 0, fresh
+		if least >= pastAllShown {
+			request.ProvedIndex, request.Wait, needed = max(fresh.MinIndex, 1), least == pastAllShown || fresh.MinIndex == 0 || fresh.MaxStaleness > 0, fresh
 		}
 		said, err := r.balanceAt(ctx, n, request, fresh)
 		if err == nil && said.attested != nil {
@@ -140,7 +144,7 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 
 // balanceAt asks one node for an account with its proof.
 func (r *Reader) balanceAt(ctx context.Context, n *node, request *tallyv1.GetBalanceRequest, fresh Freshness) (a balanceAnswer, _ error) {
-	request.Freshness, request.Prove = fresh.message(), true
+	request.Freshness, request.Prove = demand{Freshness: fresh}.atOnce(), true
 	response, err := n.ledger.GetBalance(ctx, request)
 	if err == nil && response.GetState() == nil && request.GetProvedIndex() == 0 { // It has just started, and has not waited.
 		request.ProvedIndex = 1

@@ -36,7 +36,9 @@ type reading struct {
 	caller      machine.Caller
 	certificate *x509.Certificate
 	fresh       demand
-	view        *replica.View
+	floor       uint64            // the fewest entries that it may answer for
+	newest      *replica.View     // all that the node has verified, which may be more than it shows
+	view        *replica.View     // whose certificate it answers under; nil until it has passed the gate in exposed.go
 	confirmed   *tallyv1.Verified // the prefix that it answers for, if that is not the view's
 }
 
@@ -66,12 +68,19 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 		defer cancel()
 	}
 	r.Server, r.fresh = s, fresh
-	if r.view, err = s.Replica.Fresh(ctx, fresh.Freshness); err != nil {
-		return r, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
+	if r.newest, err = s.Replica.Fresh(ctx, fresh.Freshness); err != nil {
+		return r, s.notFresh(ctx, err)
+	}
+	if r.floor = max(s.shown.floor(r.newest), fresh.MinSize); fresh.Barrier {
+		r.floor = r.newest.Size
 	}
 	r.caller.Name = verify.Owner(r.caller.Name) // Each credential of an owner reads all that is the owner's.
 	r.certificate = pki.CertificateFrom(ctx)
 	return r, r.checkHolder()
+}
+
+func (s *Server) notFresh(ctx context.Context, cause error) error {
+	return connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.heldAt(ctx, s.Replica.View()), cause)
 }
 
 // checkHolder follows each move to a newer view. A node that has just caught up may not have closed a revoked holder's connection yet.
@@ -79,12 +88,15 @@ func (r reading) checkHolder() error {
 	if r.certificate == nil {
 		return nil
 	}
-	return turnAway(r.trust().check(r.certificate, r.view.Time))
+	return turnAway(r.trust().check(r.certificate, r.newest.Time))
 }
 
 // beginProof is begin for a read whose answer needs a certificate.
 func (s *Server) beginProof(ctx context.Context, roles pki.Roles, fresh demand) (reading, error) {
 	r, err := s.begin(ctx, roles, fresh)
+	if err == nil {
+		err = r.exposeLog(ctx, 0)
+	}
 	if err != nil {
 		return r, err
 	}

@@ -24,7 +24,7 @@ func (s *Server) Barrier(ctx context.Context, request *tallyv1.BarrierRequest) (
 	defer cancel()
 	index, proof, err := s.Replica.Challenge(waiting, [verify.NonceSize]byte(request.GetChallenge()))
 	if err != nil {
-		return nil, connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: %v", s.Replica.View().Size, err)
+		return nil, s.notFresh(ctx, err)
 	}
 	r, err := s.beginProof(ctx, readsHeads, demand{Freshness: replica.Freshness{MinSize: index + 1}})
 	if err != nil {

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
-	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
-	"tally/internal/net/framedrpc"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -39,17 +36,16 @@ func attestOr(attest bool, otherwise proving) proving {
 func hasAttestations(v *replica.View) bool { return v.Facts.Rules() >= verify.FourthRules }
 
 // confirms reports whether the read may show only what is confirmed.
-func (r reading) confirms() bool { return !r.fresh.unproved && hasAttestations(r.view) }
+func (r reading) confirms() bool { return !r.fresh.unproved && hasAttestations(r.newest) }
+
+// readsConfirmedRows is true even of an unproved read while the node holds back its newest state.
+func (r reading) readsConfirmedRows(ctx context.Context, prove proving) bool {
+	return r.attests(prove) || r.confirms() || r.heldAt(ctx, r.newest) < r.newest.Size
+}
 
 // attests reports whether the read gets attestations.
-func (r reading) attests(prove proving) bool { return prove == proveNewest && hasAttestations(r.view) }
-
-// size is the number of entries that the answer reflects.
-func (r reading) size() uint64 {
-	if r.confirmed != nil {
-		return r.confirmed.GetIndex()
-	}
-	return r.view.Size
+func (r reading) attests(prove proving) bool {
+	return prove == proveNewest && hasAttestations(r.newest)
 }
 
 // evidence is what an answer's proofs lead to. Either part may be missing.
@@ -107,7 +103,7 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 	}
 	switch hashed, err := r.Replica.StateProof(); {
 	case err == nil && index < hashed.State.Size:
-		if r.shown.raise(index + 1); prove == proveNothing {
+		if prove == proveNothing {
 			return evidence{}, nil
 		}
 		return evidence{state: proofpb.FromState(hashed)}, nil
@@ -126,7 +122,7 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 	if !same() {
 		return evidence{}, failure(errContradicted)
 	}
-	if r.shown.raise(index + 1); prove != proveNewest {
+	if prove != proveNewest {
 		return evidence{}, nil
 	}
 	by, err := r.evidenceOf(c)
@@ -134,13 +130,13 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 }
 
 func unconfirmed(size uint64, cause error) error {
-	return failure(fmt.Errorf("two voters have yet to confirm this node's state after %d entries, and the read does not say unproved: %w", size, cause))
+	return failure(fmt.Errorf("two voters have yet to confirm this node's state after %d entries: %w", size, cause))
 }
 
-// confirmView waits until the state that has just answered a query is confirmed. same is from before the query.
-func (r reading) confirmView(ctx context.Context, same func() bool) error {
+// confirmView waits until the state that has just answered a query is confirmed, and has the reading answer for it. same is from before the query.
+func (r *reading) confirmView(ctx context.Context, same func() bool) error {
 	if !r.confirms() {
-		return nil
+		return r.exposeQueried(ctx)
 	}
 	// An attestation covers results and rows. Another machine may keep what neither shows, and only a state hash covers that.
 	confirmed := r.Replica.ConfirmedRows
@@ -148,21 +144,20 @@ func (r reading) confirmView(ctx context.Context, same func() bool) error {
 		confirmed = r.hashedState
 	}
 	c, err := confirmed(ctx, 0)
-	if err != nil || c.Size < r.view.Size && !r.standsSince(c) {
+	if err != nil || c.Size < r.newest.Size && !r.standsSince(c) {
 		if err == nil {
 			c.Release()
 		}
 		ctx, cancel := context.WithTimeout(ctx, maxWait)
 		defer cancel()
-		if c, err = confirmed(ctx, r.view.Size); err != nil {
-			return unconfirmed(r.view.Size, err)
+		if c, err = confirmed(ctx, r.newest.Size); err != nil {
+			return unconfirmed(r.newest.Size, err)
 		}
 	}
 	if c.Release(); !same() {
 		return failure(errContradicted)
 	}
-	r.shown.raise(min(c.Size, r.view.Size))
-	return nil
+	return r.exposeQueried(ctx)
 }
 
 func (s *Server) hashedState(ctx context.Context, size uint64) (*replica.Confirmed, error) {
@@ -177,11 +172,11 @@ func (s *Server) hashedState(ctx context.Context, size uint64) (*replica.Confirm
 // Attestations reach the log's end by themselves, so it does not read the entries after one.
 func (r reading) standsSince(c *replica.Confirmed) bool {
 	const most = 4096
-	if c.Attestation != nil || r.view.Size-c.Size > most || c.Size < r.view.Facts.Changed(verify.FactRules) {
+	if c.Attestation != nil || r.newest.Size-c.Size > most || c.Size < r.newest.Facts.Changed(verify.FactRules) {
 		return false
 	}
 	changes := errors.New("it changes the state")
-	return r.store.Records(c.Size, r.view.Size, func(_ uint64, record store.Record) error {
+	return r.store.Records(c.Size, r.newest.Size, func(_ uint64, record store.Record) error {
 		// Time changes the ledger only by ending a hold, which leaves a line.
 		timed := record.Entry.Kind == verify.KindFacts && (!r.runsLedger || len(verify.ParseOutcome(record.Result).Lines) > 0)
 		if timed || record.Entry.Kind == verify.KindCommand {
@@ -189,59 +184,4 @@ func (r reading) standsSince(c *replica.Confirmed) bool {
 		}
 		return nil
 	}) == nil
-}
-
-// shown is the most entries that a receipt or a confirmed answer of this process has reflected. It keeps balances from going back (P3),
-// as they would when a new membership leaves the node only a state hash, or when rows are confirmed later than results.
-type shown struct{ size atomic.Uint64 }
-
-func (s *shown) raise(to uint64) {
-	for old := s.size.Load(); old < to && !s.size.CompareAndSwap(old, to); {
-		old = s.size.Load()
-	}
-}
-
-// floor is the most that the node may have shown before a read began: in this process, in an earlier one, or under earlier rules.
-func (s *shown) floor(v *replica.View) uint64 {
-	floor := max(s.size.Load(), v.Floor, v.Facts.Changed(verify.FactRules))
-	return min(floor, v.Size) // What is past the view was shown to a read that ran beside this one.
-}
-
-// confirmRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
-func (r *reading) confirmRows(ctx context.Context, least uint64) (*replica.Confirmed, error) {
-	needed := max(least, r.fresh.MinSize, r.shown.floor(r.view), 1)
-	c, err := r.Replica.ConfirmedRows(ctx, 0)
-	if r.fresh.Barrier || err == nil && r.tooStale(c) {
-		needed = max(needed, r.view.Size)
-	}
-	if err == nil && c.Size >= needed {
-		return r.answerFor(c), nil
-	}
-	if err == nil {
-		c.Release()
-	}
-	if framedrpc.IsQuick(ctx) {
-		return nil, framedrpc.ErrWouldWait
-	}
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
-	defer cancel()
-	if c, err = r.Replica.ConfirmedRows(ctx, needed); err != nil {
-		return nil, unconfirmed(needed, err)
-	}
-	return r.answerFor(c), nil
-}
-
-// tooStale holds a confirmed state to the limit that the view has met.
-func (r reading) tooStale(c *replica.Confirmed) bool {
-	age := time.Duration(r.view.Time-c.Time)*time.Millisecond + max(0, time.Since(time.UnixMilli(r.view.Time)))
-	return r.fresh.MaxStaleness > 0 && age > r.fresh.MaxStaleness
-}
-
-func (r *reading) answerFor(c *replica.Confirmed) *replica.Confirmed {
-	r.shown.raise(c.Size)
-	r.confirmed = &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
-	if c.Size >= r.view.Size { // An idle log has a later time than its entries.
-		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)
-	}
-	return c
 }

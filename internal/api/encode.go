@@ -13,17 +13,6 @@ import (
 	"tally/verify"
 )
 
-func (r reading) verified() *tallyv1.Verified {
-	if r.confirmed != nil {
-		return r.confirmed
-	}
-	root := r.view.Certificate.Root
-	if root == (verify.Hash{}) {
-		root = r.view.Trust.Frontier().Root()
-	}
-	return &tallyv1.Verified{Index: r.view.Size, LogTimeMs: r.view.Time, Root: root[:]}
-}
-
 func (r reading) note() string { return string(r.view.Certificate.Note()) }
 
 func hashes(list []verify.Hash) [][]byte { return proofpb.List(list) }

@@ -29,11 +29,14 @@ const (
 // GetHistory implements LedgerService. An account's owner sees every entry that touched it, whoever sent that,
 // but only its own line of another name's legs.
 func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
-	r, err := s.beginProof(ctx, readsOwn, reaching(request.GetFreshness(), request.Start))
+	r, err := s.begin(ctx, readsOwn, reaching(request.GetFreshness(), request.Start))
 	if err != nil {
 		return nil, err
 	}
 	a, err := r.account(ctx, request.Account, accountProof(request.GetProveResults(), request.GetAttest()), request.GetProvedIndex())
+	if err == nil {
+		err = r.certified()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +106,7 @@ func trimShared(path *[][]byte, other [][]byte) (shared uint32, whole [][]byte) 
 }
 
 func (r reading) notInHistory(account, index uint64) error {
-	return connect.Errorf(connect.CodeInvalidArgument, "entry %d is not in the history of account %d at verified index %d", index, account, r.verified().GetIndex())
+	return connect.Errorf(connect.CodeInvalidArgument, "entry %d is not in the history of account %d at verified index %d", index, account, r.size())
 }
 
 // link reads an entry's place in an account's history. The caller chooses where a walk starts, so the entry may be anybody's.

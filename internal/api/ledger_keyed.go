@@ -39,6 +39,9 @@ func (s *Server) GetHold(ctx context.Context, request *tallyv1.GetHoldRequest) (
 		}
 		return ledger.Rows(rows.read).Hold(id, at)
 	})
+	if err != nil {
+		return nil, err
+	}
 	return &tallyv1.GetHoldResponse{Verified: r.verified(), Found: found, Hold: h.Entry, From: h.From, To: h.To, Amount: h.Amount, ExpiresMs: h.Expires, Proof: proof}, err
 }
 
@@ -62,6 +65,9 @@ func (s *Server) GetMandate(ctx context.Context, request *tallyv1.GetMandateRequ
 		}
 		return ledger.Rows(rows.read).Mandate(account, name, at)
 	})
+	if err != nil {
+		return nil, err
+	}
 	return &tallyv1.GetMandateResponse{Verified: r.verified(), Found: found, Left: m.Left, Proof: proof}, err
 }
 
@@ -69,8 +75,8 @@ func (s *Server) GetMandate(ctx context.Context, request *tallyv1.GetMandateRequ
 func readKeyed[A ledger.Answers](ctx context.Context, r *reading, attest bool, query []byte, fromRows func(*rowReader) (A, bool, error)) (
 	answer A, found bool, _ *tallyv1.KeyProof, _ error,
 ) {
-	if prove := attestOr(attest, proveNothing); r.attests(prove) || r.confirms() {
-		c, err := r.confirmRows(ctx, 0)
+	if r.readsConfirmedRows(ctx, attestOr(attest, proveNothing)) {
+		c, err := r.exposeRows(ctx, 0)
 		if err != nil {
 			return answer, false, nil, err
 		}
@@ -78,7 +84,6 @@ func readKeyed[A ledger.Answers](ctx context.Context, r *reading, attest bool, q
 		rows := rowReader{rows: c.Rows, prove: attest}
 		switch answer, found, err = fromRows(&rows); {
 		case errors.Is(err, ledger.ErrOlderHolds):
-			r.confirmed = nil
 		case err != nil || !attest:
 			return answer, found, nil, failure(err)
 		default:

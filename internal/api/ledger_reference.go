@@ -41,7 +41,7 @@ func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferen
 	if err != nil {
 		return nil, err
 	}
-	response := &tallyv1.FindReferenceResponse{Verified: r.verified(), Certificate: r.note(), Status: "not_booked", ForgottenMs: known.Forgotten}
+	response := &tallyv1.FindReferenceResponse{Status: "not_booked", ForgottenMs: known.Forgotten}
 	forgotten := known.Forgotten != 0 && date <= known.Forgotten
 	if known.Booked {
 		entry, by, err := r.entry(ctx, known.Entry, true, attestOr(request.GetAttest(), proveByHash))
@@ -52,11 +52,17 @@ func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferen
 		booked, _ := ledger.ParseCommand(entry.GetCommand())
 		if _, under := ledger.Unwrap(booked); !forgotten || date == 0 || date == under.Date.UnixMilli() {
 			response.Status, response.Entry, response.State, response.Attestation = "booked", entry, by.state, by.attestation
+			response.Verified, response.Certificate = r.verified(), r.note()
 			return response, nil
 		}
 	}
 	if forgotten {
 		response.Status = "unknown"
 	}
-	return response, r.confirmView(ctx, same)
+	// What the newest state has neither booked nor forgotten, no earlier one had booked. So an unproved read need not move on.
+	if r.confirms() {
+		err = r.confirmView(ctx, same)
+	}
+	response.Verified, response.Certificate = r.verified(), r.note()
+	return response, err
 }

@@ -23,10 +23,14 @@ func (s *Server) GetCertificate(ctx context.Context, request *tallyv1.GetCertifi
 // GetHandovers implements LogService.
 func (s *Server) GetHandovers(ctx context.Context, request *tallyv1.GetHandoversRequest) (*tallyv1.GetHandoversResponse, error) {
 	r, err := s.begin(ctx, readsHeads, demand{})
+	if err == nil {
+		// A proof of the state may be under the newest membership, so the caller needs them all.
+		err = r.exposeIndex(ctx, r.newest.Trust.Era().Start)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &tallyv1.GetHandoversResponse{Verified: r.verified(), Handovers: handoversWithin(r.view.Trust, request.GetAfterEpoch())}, nil
+	return &tallyv1.GetHandoversResponse{Verified: r.verified(), Handovers: handoversWithin(r.newest.Trust, request.GetAfterEpoch())}, nil
 }
 
 // GetEntry implements LogService.
@@ -39,10 +43,10 @@ func (s *Server) GetEntry(ctx context.Context, request *tallyv1.GetEntryRequest)
 	return &tallyv1.GetEntryResponse{Verified: r.verified(), Certificate: r.note(), Entry: entry}, err
 }
 
-// entry returns the entry at an index with its proofs, or nil if the view does not reach it.
-func (r reading) entry(ctx context.Context, index uint64, attachment bool, prove proving) (*tallyv1.Entry, evidence, error) {
-	if index >= r.view.Size {
-		return nil, evidence{}, nil
+// entry returns the entry at an index with its proofs, or nil if the node lacks it. It may move the reading on.
+func (r *reading) entry(ctx context.Context, index uint64, attachment bool, prove proving) (*tallyv1.Entry, evidence, error) {
+	if err := r.exposeEntry(ctx, index); err != nil || index >= r.view.Size {
+		return nil, evidence{}, err
 	}
 	same := r.Replica.SameState()
 	record, err := r.record(index)
@@ -74,7 +78,7 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 	if err != nil {
 		return nil, failure(err)
 	}
-	response := &tallyv1.LookupResponse{Verified: r.verified(), Certificate: r.note()}
+	response := new(tallyv1.LookupResponse)
 	if found {
 		var by evidence
 		response.Entry, by, err = r.entry(ctx, index, request.GetAttachment(), attestOr(request.GetAttest(), proveNothing))
@@ -83,12 +87,16 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 		// R7. An archive's index of ids is not certified, so only the node's own whole log counts.
 		response.Final = s.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
 	}
+	response.Verified, response.Certificate = r.verified(), r.note()
 	return response, err
 }
 
 // ProveInclusion implements LogService.
 func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclusionRequest) (*tallyv1.ProveInclusionResponse, error) {
 	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
+	if err == nil {
+		err = r.exposeEntry(ctx, request.GetIndex())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -153,12 +161,12 @@ func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tal
 
 // awaitLogTime returns as soon as the node has a certificate of that time or later.
 func (r reading) awaitLogTime(ctx context.Context, ms int64) error {
-	if ms <= r.view.Time {
+	if ms <= r.newest.Time {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	for v := r.view; v.Time < ms; v = r.Replica.View() {
+	for v := r.newest; v.Time < ms; v = r.Replica.View() {
 		select {
 		case <-v.Next:
 		case <-ctx.Done():
@@ -168,13 +176,13 @@ func (r reading) awaitLogTime(ctx context.Context, ms int64) error {
 	return nil
 }
 
-// query asks the state machine, and moves the reading on to the view that answered.
+// query asks the state machine, and makes the view that answered the reading's newest.
 func (r *reading) query(query []byte) (answer []byte, found bool, err error) {
 	answer, view, err := r.Replica.Query(r.caller, query)
 	if err != nil && !errors.Is(err, machine.ErrNotFound) {
 		return nil, false, failure(err)
 	}
-	r.view = view
+	r.newest = view
 	if err := r.checkHolder(); err != nil {
 		return nil, false, err
 	}

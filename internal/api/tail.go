@@ -70,9 +70,12 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 func (r reading) awaitMore(ctx context.Context, index uint64, within time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	if index >= r.view.Size {
+	if index >= r.newest.Size {
 		_, err := r.Replica.Wait(ctx, max(index, index+1)) // index may be the largest number
 		return err == nil
+	}
+	if index >= r.view.Size { // Its block is held back.
+		return r.exposeEntry(ctx, index) == nil
 	}
 	if proved, err := r.Replica.Proved(); err == nil {
 		proved.Release()

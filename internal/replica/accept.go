@@ -103,6 +103,7 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		s.retire() // It is ahead of the view for good.
 		return r.haltOn(err)
 	}
+	r.recent.add(r.View())
 	s.stored()
 	if len(passed) > 0 {
 		s.fixTarget()

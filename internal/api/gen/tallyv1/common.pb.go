@@ -101,6 +101,7 @@ type Freshness struct {
 	// Wait for a barrier chosen after this read arrived, which makes the read linearizable.
 	Barrier bool `protobuf:"varint,3,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// Answer from the node's newest state, without waiting for two voters to agree with it.
+	// A learner of the ledger still shows no more than is confirmed.
 	Unproved      bool `protobuf:"varint,4,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

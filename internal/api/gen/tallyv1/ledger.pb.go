@@ -526,7 +526,7 @@ type GetBalanceRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
 	Account   *uint64                `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
-	// Prove the account as it was at the node's newest state hash. The account itself is then the node's newest.
+	// Prove the account as it was at the node's newest state hash. The account itself is of the verified index, which may be later.
 	Prove bool `protobuf:"varint,3,opt,name=prove,proto3" json:"prove,omitempty"`
 	// With prove: first wait for a state hash that is as fresh as the read asks. Neither this nor
 	// proved_index waits before the switch, where no state hash proves an account.

@@ -41,22 +41,12 @@ func (f *facts) neverShrinks(v *Verdict) {
 		}
 	}
 	for _, calls := range byLearner {
-		// The log may not go back behind any answer, nor the confirmed state behind an earlier one or a command's result.
-		ofLog := f.exposedBefore(calls)
-		ofState := largestBefore(calls, func(c *record.Call) uint64 {
-			if e := c.Answer.Entry; e != nil && e.Kind == record.KindCommand {
-				return e.Index + 1
-			} else if f.ofConfirmedState(c) {
-				return c.Answer.Verified.Index
-			}
-			return 0
-		})
+		stated, certified := largestBefore(calls, func(c *record.Call) uint64 { return c.Answer.Verified.Index }), f.exposedBefore(calls)
 		for _, c := range calls {
-			exposed := ofLog(c.Start)
-			if f.ofConfirmedState(c) {
-				exposed = ofState(c.Start)
+			v.of(c, c.Answer.Verified.Index >= stated(c.Start), "it went back from %d to %d", stated(c.Start), c.Answer.Verified.Index)
+			if size := f.tails[c.Answer.Certificate].Size; c.Answer.Certificate != "" {
+				v.of(c, size >= certified(c.Start), "its certificate went back from %d to %d", certified(c.Start), size)
 			}
-			v.of(c, c.Answer.Verified.Index >= exposed, "it went back from %d to %d", exposed, c.Answer.Verified.Index)
 		}
 	}
 }

@@ -203,11 +203,11 @@ var breaches = []breach{
 		later := s.repeat(c)
 		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{Index: c.Answer.Entry.Index}}
 	}},
-	{"P3 a prefix", "a balance behind the log before rules 4", func(s sample) {
-		c := s.repeat(s.balance())
-		c.Method, c.Answer, s.Calls = record.GetCertificate, record.Answer{Verified: &record.Verified{Index: 1}}, []*record.Call{c}
+	{"P3 a prefix", "a balance behind a certificate", func(s sample) {
+		c, size := s.repeat(s.balance()), uint64(len(s.Log))
+		c.Method, c.Answer, s.Calls = record.GetCertificate, record.Answer{Verified: &record.Verified{Index: size}}, []*record.Call{c}
 		later := s.repeat(c)
-		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{}}
+		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{Index: size - 1}}
 	}},
 	{"P3 a tail", "a gap", func(s sample) { s.last(record.Tail, hasEntry).Request.From-- }},
 	{"P4 handovers", "a missing one", func(s sample) { s.Handovers = s.Handovers[:len(s.Handovers)-1] }},

@@ -9,11 +9,11 @@ import (
 	"tally/internal/testing/check/spec"
 )
 
-// ofConfirmedState is true of the reads that are answered from the newest state on which two voters agree, which may trail the node's log.
+// ofConfirmedState is true of the reads that are answered from the newest state on which two voters agree, which may end inside a block.
 // Before rules 4 there are none.
 func (f *facts) ofConfirmedState(c *record.Call) bool {
 	return slices.Contains([]string{record.GetBalance, record.GetHistory, record.GetHold, record.GetMandate}, c.Method) &&
-		!c.Request.Prove && !c.Request.ProveResults && c.Answer.Verified.Index > f.unattested
+		c.Answer.Verified.Index > f.unattested
 }
 
 // fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.

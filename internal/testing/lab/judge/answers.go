@@ -70,27 +70,18 @@ func (a *answers) checkBounds(read *record.Read) {
 }
 
 // checkNeverShrinks is P3: no answer states less than one that was complete before it was asked for.
-// Balances and histories are of the confirmed state, which may trail the log, so only their own kind and commands' results bound them.
 func (a *answers) checkNeverShrinks(all []*record.Read) {
 	bySent, byEnded := slices.Clone(all), slices.Clone(all)
 	slices.SortFunc(bySent, func(x, y *record.Read) int { return cmp.Compare(x.Sent, y.Sent) })
 	slices.SortFunc(byEnded, func(x, y *record.Read) int { return cmp.Compare(x.Ended, y.Ended) })
-	ofLog, ofState := make([]uint64, len(a.nodes)), make([]uint64, len(a.nodes))
+	exposed := make([]uint64, len(a.nodes))
 	for _, read := range bySent {
 		for ; len(byEnded) > 0 && byEnded[0].Ended < read.Sent; byEnded = byEnded[1:] {
-			done := byEnded[0]
-			if ofLog[done.Node] = max(ofLog[done.Node], done.Size); !showsEntry(done) {
-				ofState[done.Node] = max(ofState[done.Node], done.Size)
-			} else if done.WithResult {
-				ofState[done.Node] = max(ofState[done.Node], done.Subject+1)
-			}
+			exposed[byEnded[0].Node] = max(exposed[byEnded[0].Node], byEnded[0].Size)
 		}
-		exposed := ofState[read.Node]
-		if showsEntry(read) {
-			exposed = ofLog[read.Node]
-		}
-		if a.Count(record.Prefix, 1); read.Size < exposed {
-			a.Fail(record.Prefix, "%s had exposed %d entries, and at %v answered from %d", a.nodes[read.Node], exposed, read.Sent, read.Size)
+		a.Count(record.Prefix, 1)
+		if read.Size < exposed[read.Node] {
+			a.Fail(record.Prefix, "%s had exposed %d entries, and at %v answered from %d", a.nodes[read.Node], exposed[read.Node], read.Sent, read.Size)
 		}
 	}
 }

@@ -70,9 +70,9 @@ var broken = []struct {
 	{record.OneHistory, "different logs", func(r *run) { r.addLearnerMachine(func(log []record.Entry) { log[9].Attachment = []byte{1} }) }},
 
 	{record.Prefix, "had exposed", func(r *run) { r.rec.Reads[0].Sent, r.rec.Reads[0].Ended = r.tick(), r.tick() }},
-	{record.Prefix, "had exposed", func(r *run) { // a balance from before a result that the node has shown
+	{record.Prefix, "had exposed", func(r *run) { // a balance from before an entry that the node has shown
 		entry, balance := *r.last(record.AskEntry, record.Traffic), r.rec.Reads[0]
-		entry.WithResult, balance.Sent, balance.Ended = true, r.tick(), r.tick()
+		balance.Sent, balance.Ended = r.tick(), r.tick()
 		r.rec.Reads = []record.Read{entry, balance}
 	}},
 	{record.Prefix, "yet lacks entry", func(r *run) { r.last(record.AskEntry, record.Traffic).Found = false }},

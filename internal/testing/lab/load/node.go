@@ -11,7 +11,6 @@ import (
 	"tally/client"
 	"tally/internal/base/wait"
 	"tally/internal/testing/lab/record"
-	"tally/verify"
 )
 
 const (
@@ -81,7 +80,7 @@ func (w *Workload) ask(ctx context.Context, n *node, read record.Read) record.Re
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Node, read.Sent = n.number, w.clock.now()
-	value, verified, err := w.fetch(ctx, n.reader, &read)
+	value, verified, err := w.fetch(ctx, n.reader, read)
 	read.Ended = w.clock.now()
 	if err == nil || errors.Is(err, client.ErrNotFound) {
 		read.Answered, read.Found = true, err == nil
@@ -106,12 +105,11 @@ func (w *Workload) noteUnanswered(sent time.Duration, err error) {
 	}
 }
 
-func (w *Workload) fetch(ctx context.Context, reader *client.Reader, read *record.Read) (record.Digest, client.Verified, error) {
+func (w *Workload) fetch(ctx context.Context, reader *client.Reader, read record.Read) (record.Digest, client.Verified, error) {
 	fresh := client.Freshness{MinIndex: read.MinSize}
 	switch read.Question {
 	case record.AskEntry:
 		found, err := reader.Entry(ctx, read.Subject, fresh)
-		read.WithResult = err == nil && found.Entry.Kind == verify.KindCommand
 		return record.Short(found.Entry.Leaf()), found.Verified, err
 	case record.AskProof:
 		proof, err := reader.ProveInclusion(ctx, read.Subject, fresh)

@@ -123,8 +123,6 @@ type Read struct {
 	Answered, TimedOut bool
 	// Found is false if the node answered that there is no such account or entry.
 	Found bool
-	// WithResult says that the entry came with a command's result.
-	WithResult bool
 }
 
 // Offered reports whether the read is one of the scenario's, and not the lab's own.

@@ -1,0 +1,160 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/framedrpc"
+	"tally/internal/replica"
+	"tally/verify"
+)
+
+// A node has one verified index, which never goes back from one answer to the next, whatever their kinds (P3).
+// Only this file gives a reading the prefix that it answers for, and only [reading.verified] states one.
+//
+// Rows are read from confirmed state, which trails the log. A node that has shown more of its log than is confirmed
+// can answer no balance until the confirmation comes, and one that is cut off never gets it.
+// So a learner holds back the end of its log until that is confirmed. A voter cannot, since a receipt does not wait.
+
+// shown is the largest verified index that an answer or a receipt of this process has had.
+type shown struct{ size atomic.Uint64 }
+
+func (s *shown) raise(to uint64) {
+	for old := s.size.Load(); old < to && !s.size.CompareAndSwap(old, to); {
+		old = s.size.Load()
+	}
+}
+
+// floor is the most that the node may have shown before a read began, in this process or an earlier one.
+func (s *shown) floor(v *replica.View) uint64 {
+	return min(max(s.size.Load(), v.Floor), v.Size) // What is past the view was shown to a read that ran beside this one.
+}
+
+// verified states the prefix that the reading answers for. No later read is answered from a shorter one.
+func (r reading) verified() *tallyv1.Verified {
+	r.shown.raise(r.size())
+	if r.confirmed != nil {
+		return r.confirmed
+	}
+	root := r.view.Certificate.Root
+	if root == (verify.Hash{}) {
+		root = r.view.Trust.Frontier().Root()
+	}
+	return &tallyv1.Verified{Index: r.view.Size, LogTimeMs: r.view.Time, Root: root[:]}
+}
+
+// size is the number of entries that the answer reflects.
+func (r reading) size() uint64 {
+	if r.confirmed != nil {
+		return r.confirmed.GetIndex()
+	}
+	return r.view.Size
+}
+
+// heldAt is how much of the newest view may be shown with no wait.
+func (s *Server) heldAt(ctx context.Context, newest *replica.View) uint64 {
+	if s.Voter != nil || !s.runsLedger || !hasAttestations(newest) {
+		return newest.Size
+	}
+	c, err := s.Replica.ConfirmedRows(ctx, 0)
+	if err != nil { // It has no balances to lose.
+		return newest.Size
+	}
+	defer c.Release()
+	return min(max(c.Size, s.shown.floor(newest)), newest.Size)
+}
+
+// needs is the shortest prefix that the read may be answered from, given the log time of the one at hand.
+func (r reading) needs(least uint64, logTime int64) uint64 {
+	age := time.Duration(r.newest.Time-logTime)*time.Millisecond + max(0, time.Since(time.UnixMilli(r.newest.Time)))
+	if r.fresh.MaxStaleness > 0 && age > r.fresh.MaxStaleness { // The newest view has met that limit.
+		least = max(least, r.newest.Size)
+	}
+	return max(least, r.floor)
+}
+
+// exposeLog has the reading answer from a view of at least so many entries, which the node must have verified.
+func (r *reading) exposeLog(ctx context.Context, least uint64) error {
+	if r.view != nil && r.confirmed == nil && r.view.Size >= least {
+		return nil
+	}
+	held := r.heldAt(ctx, r.newest)
+	atHand := r.Replica.ViewBetween(0, held)
+	return r.exposeView(ctx, r.Replica.ViewBetween(r.needs(least, atHand.Time), held))
+}
+
+// exposeEntry has the reading reach an entry if the node holds it, so that one which is held back is not called missing.
+func (r *reading) exposeEntry(ctx context.Context, index uint64) error {
+	if index >= r.newest.Size {
+		return nil
+	}
+	return r.exposeLog(ctx, index+1)
+}
+
+// exposeQueried has the reading answer from exactly the view that its last query was of.
+func (r *reading) exposeQueried(ctx context.Context) error { return r.exposeView(ctx, r.newest) }
+
+func (r *reading) exposeView(ctx context.Context, v *replica.View) error {
+	if v.Size > r.heldAt(ctx, v) {
+		c, err := r.awaitRows(ctx, v.Size)
+		if err != nil {
+			return err
+		}
+		c.Release()
+	}
+	r.view, r.confirmed = v, nil
+	return nil
+}
+
+// exposeIndex is exposeLog for an answer with no certificate, which need not show more than is confirmed even on a voter.
+func (r *reading) exposeIndex(ctx context.Context, least uint64) error {
+	if c, err := r.Replica.ConfirmedRows(ctx, 0); err == nil {
+		defer c.Release()
+		if r.runsLedger && hasAttestations(r.newest) && c.Size >= r.needs(least, c.Time) {
+			r.answerFor(c)
+			return nil
+		}
+	}
+	return r.exposeLog(ctx, least)
+}
+
+// exposeRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
+func (r *reading) exposeRows(ctx context.Context, least uint64) (*replica.Confirmed, error) {
+	least = max(least, r.newest.Facts.Changed(verify.FactRules), 1) // A state under earlier rules may lack the tables.
+	logTime := r.newest.Time
+	c, err := r.Replica.ConfirmedRows(ctx, 0)
+	if err == nil {
+		if logTime = c.Time; c.Size >= r.needs(least, logTime) {
+			r.answerFor(c)
+			return c, nil
+		}
+		c.Release()
+	}
+	if c, err = r.awaitRows(ctx, r.needs(least, logTime)); err == nil {
+		r.answerFor(c)
+	}
+	return c, err
+}
+
+func (r reading) awaitRows(ctx context.Context, size uint64) (*replica.Confirmed, error) {
+	if framedrpc.IsQuick(ctx) {
+		return nil, framedrpc.ErrWouldWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	c, err := r.Replica.ConfirmedRows(ctx, size)
+	if err != nil {
+		return nil, unconfirmed(size, err)
+	}
+	return c, nil
+}
+
+// answerFor takes the first certificate that covers the state. That is a later one only if the state ends inside a block.
+func (r *reading) answerFor(c *replica.Confirmed) {
+	r.view, r.confirmed = r.Replica.ViewBetween(c.Size, c.Size), &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
+	if c.Size >= r.view.Size { // A certificate has a later time than its entries.
+		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)
+	}
+}

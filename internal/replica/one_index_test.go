@@ -1,0 +1,178 @@
+package replica_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/pki"
+	"tally/internal/state"
+	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
+	"tally/verify"
+)
+
+// serving is a ledger whose learner has an API, and hears only the attestations that the test carries.
+type serving struct {
+	attesting
+	api *api.Server
+
+	index   uint64 // the largest that an answer has stated
+	balance int64  // the same of account 1, which is only ever paid
+}
+
+func newServing(t *testing.T) *serving {
+	w := attesting{world: newWorld(t)}
+	changes := (*state.Facts)(nil).UpgradeTo(verify.FourthRules, 4, logtest.Start, verify.Hash{'s'})
+	w.log.Append(verify.Entry{Kind: verify.KindFacts, Submitter: "a", Command: verify.Amendment{Changes: changes}.Append(nil)})
+	noCheckpoints := func(n *node) { n.cfg.CheckpointEvery = time.Hour }
+	voters := w.voters(noCheckpoints)
+	w.a, w.b, w.c, w.learner = voters[0], voters[1], voters[2], w.add("learner", noCheckpoints)
+	w.openAccounts(1)
+	w.settle()
+	w.signWithSeats()
+	s := &serving{attesting: w, api: api.New(api.Config{Replica: w.learner.Replica})}
+	s.pay()
+	s.attest()
+	return s
+}
+
+func (s *serving) pay() {
+	s.transfer()
+	s.step()
+}
+
+func (s *serving) attest() {
+	s.tell(s.b, s.a)
+	s.publish(s.a)
+}
+
+type answer interface{ GetVerified() *tallyv1.Verified }
+
+type read func(context.Context, *api.Server) (answer, error)
+
+func call[Q any, A answer](method func(*api.Server, context.Context, Q) (A, error), request Q) read {
+	return func(ctx context.Context, s *api.Server) (answer, error) { return method(s, ctx, request) }
+}
+
+var (
+	paidAccount = new(uint64(1))
+	unproved    = &tallyv1.Freshness{Unproved: true}
+	// staleReads can all be answered from an earlier state than the newest.
+	staleReads = map[string]read{
+		"balance":          call((*api.Server).GetBalance, &tallyv1.GetBalanceRequest{Account: paidAccount}),
+		"proved balance":   call((*api.Server).GetBalance, &tallyv1.GetBalanceRequest{Account: paidAccount, Prove: true}),
+		"attested balance": call((*api.Server).GetBalance, &tallyv1.GetBalanceRequest{Account: paidAccount, Prove: true, Attest: true}),
+		"unproved balance": call((*api.Server).GetBalance, &tallyv1.GetBalanceRequest{Account: paidAccount, Freshness: unproved}),
+		"history":          call((*api.Server).GetHistory, &tallyv1.GetHistoryRequest{Account: paidAccount}),
+		"proved history":   call((*api.Server).GetHistory, &tallyv1.GetHistoryRequest{Account: paidAccount, ProveResults: true}),
+		"hold":             call((*api.Server).GetHold, &tallyv1.GetHoldRequest{HoldReference: "none"}),
+		"unproved mandate": call((*api.Server).GetMandate, &tallyv1.GetMandateRequest{Account: paidAccount, Freshness: unproved}),
+		"reference":        call((*api.Server).FindReference, &tallyv1.FindReferenceRequest{Reference: &tallyv1.Reference{Text: "none"}, Freshness: unproved}),
+		"time":             call((*api.Server).FindTime, &tallyv1.FindTimeRequest{TimeMs: 1}),
+		"certificate":      call((*api.Server).GetCertificate, &tallyv1.GetCertificateRequest{}),
+		"handovers":        call((*api.Server).GetHandovers, &tallyv1.GetHandoversRequest{}),
+		"entry":            call((*api.Server).GetEntry, &tallyv1.GetEntryRequest{Index: 1}),
+		"lookup":           call((*api.Server).Lookup, &tallyv1.LookupRequest{Id: logtest.Entry(1).ID.String(), Freshness: unproved}),
+		"inclusion":        call((*api.Server).ProveInclusion, &tallyv1.ProveInclusionRequest{Index: 1}),
+		"consistency":      call((*api.Server).ProveConsistency, &tallyv1.ProveConsistencyRequest{OldSize: 1}),
+		"result":           call((*api.Server).ProveResult, &tallyv1.ProveResultRequest{Index: 1}),
+	}
+)
+
+// ask holds an answer to all those before it. A read that would wait is refused.
+func (s *serving) ask(name string, r read) error {
+	s.t.Helper()
+	ctx, cancel := context.WithCancel(pki.WithIdentity(s.t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader}))
+	cancel()
+	a, err := r(ctx, s.api)
+	if err != nil {
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			s.t.Fatalf("the %s: %v", name, err)
+		}
+		return err
+	}
+	index, balance := a.GetVerified().GetIndex(), s.balance
+	if of, shows := a.(interface{ GetAccount() *tallyv1.Account }); shows {
+		balance = of.GetAccount().GetBalance()
+	}
+	if index < s.index || balance < s.balance {
+		s.t.Fatalf("after %d at index %d, the %s has %d at index %d", s.balance, s.index, name, balance, index)
+	}
+	s.index, s.balance = index, balance
+	return nil
+}
+
+// answersAllAt goes round twice, so that each kind of read follows every other.
+func (s *serving) answersAllAt(index uint64) {
+	s.t.Helper()
+	for range 2 {
+		for name, r := range staleReads {
+			if err := s.ask(name, r); err != nil {
+				s.t.Fatalf("the %s: %v", name, err)
+			}
+		}
+	}
+	if s.index != index {
+		s.t.Fatalf("it answers at index %d, want %d", s.index, index)
+	}
+}
+
+func TestALearnerHasOneIndexWhileItsLogIsPastItsLastAttestation(t *testing.T) {
+	s := newServing(t)
+	confirmed := s.size()
+	s.pay()
+	s.answersAllAt(confirmed)
+
+	// To answer any of these would cost a learner that is cut off its balances.
+	for name, r := range map[string]read{
+		"last entry":       call((*api.Server).ProveInclusion, &tallyv1.ProveInclusionRequest{Index: confirmed}),
+		"last id":          call((*api.Server).Lookup, &tallyv1.LookupRequest{Id: s.log.Entries[confirmed].ID.String(), Freshness: unproved}),
+		"last certificate": call((*api.Server).GetCertificate, &tallyv1.GetCertificateRequest{Freshness: &tallyv1.Freshness{MinIndex: s.size()}}),
+		"query":            call((*api.Server).Query, &tallyv1.QueryRequest{Query: ledger.AccountQuery(1), Freshness: unproved}),
+	} {
+		if s.ask(name, r) == nil {
+			t.Errorf("the %s did not wait for the attestation", name)
+		}
+	}
+	s.answersAllAt(confirmed)
+	s.attest()
+	s.answersAllAt(s.size())
+}
+
+func TestALearnerDoesNotGoBackBetweenARestartsBarrierAndItsFirstAttestation(t *testing.T) {
+	s := newServing(t)
+	s.answersAllAt(s.size())
+	s.learner.restart()
+	s.learner.awaitReady()
+	s.api = api.New(api.Config{Replica: s.learner.Replica})
+	if s.ask("balance", staleReads["balance"]) == nil {
+		t.Error("it has only a state hash from before the payment, and gave a balance")
+	}
+	for name, r := range staleReads {
+		_ = s.ask(name, r) // It may refuse.
+	}
+	s.attest()
+	s.answersAllAt(s.size())
+}
+
+func TestAnAbsenceIsOfTheIndexThatItStates(t *testing.T) {
+	s := newServing(t)
+	opening := s.size()
+	s.submit(ledger.Open{Account: 7})
+	s.step()
+	ctx := pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader})
+	for range 2 {
+		for _, request := range []*tallyv1.GetBalanceRequest{{}, {Prove: true}, {Prove: true, Attest: true}, {Freshness: unproved}} {
+			request.Account = new(uint64(7))
+			if a := logtest.Must(s.api.GetBalance(ctx, request)); (a.GetAccount() != nil) != (a.GetVerified().GetIndex() > opening) {
+				t.Errorf("entry %d opens the account, and %v got %v at %v", opening, request, a.GetAccount(), a.GetVerified())
+			}
+		}
+		s.attest()
+	}
+}
