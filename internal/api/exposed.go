@@ -154,7 +154,7 @@ func (r reading) awaitRows(ctx context.Context, size uint64) (*replica.Confirmed
 // answerFor takes the first certificate that covers the state. That is a later one only if the state ends inside a block.
 func (r *reading) answerFor(c *replica.Confirmed) {
 	r.view, r.confirmed = r.Replica.ViewBetween(c.Size, c.Size), &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
-	if c.Size >= r.view.Size { // A certificate has a later time than its entries.
-		r.confirmed.LogTimeMs = max(c.Time, r.view.Time)
+	if within := r.Replica.ViewBetween(0, c.Size); within.Size <= c.Size { // A certificate has a later time than its entries.
+		r.confirmed.LogTimeMs = max(c.Time, within.Time)
 	}
 }

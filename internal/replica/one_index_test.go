@@ -176,3 +176,14 @@ func TestAnAbsenceIsOfTheIndexThatItStates(t *testing.T) {
 		s.attest()
 	}
 }
+
+func TestAStateThatEndsInsideABlockHasTheLogTimeOfTheBlockBefore(t *testing.T) {
+	s := newServing(t)
+	before := s.learner.View()
+	s.log.Append(logtest.Entry(int(s.size())), verify.Entry{Kind: verify.KindCheckpoint, Submitter: "a"})
+	s.until("a state hash is agreed", func() bool { return s.learner.Status().StateHash > before.Size })
+	ctx := pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader})
+	if at := logtest.Must(staleReads["balance"](ctx, s.api)).GetVerified(); at.GetLogTimeMs() < before.Time {
+		t.Errorf("after the log time %d it states %v", before.Time, at)
+	}
+}

@@ -5,4 +5,5 @@
 - **Fix.** Both hold every answer's index to every earlier one. The checker also holds each certificate to all that came before.
   A history with `prove_results` is now of confirmed state, so like a plain one it may carry the certificate of the block in which that state ends.
 - **Tests.** The planted breaches "a balance behind a certificate" in the checker, and a balance from before an entry in the lab.
+  The checker's own sample of a real run has three steps back, and its test now demands that they are found.
 - **Cost.** None.
