@@ -50,7 +50,7 @@ type Config struct {
 	// They may hold 64 MiB between them.
 	MaxPending int
 	// InOrder has commands reach the log in the order in which they were submitted, also when the leader changes or a voter fails.
-	// One can still be overtaken if a voter refuses it only after it has taken the next, as for a damaged checksum, or runs an earlier release.
+	// One can still be overtaken if a voter runs an earlier release, and one that ends with an error holds up no others.
 	// So a program that depends on the order must have its state machine check it.
 	// It gains a pipeline that seldom has to go back. It is off because such a client does not return to a nearer voter that it has left.
 	// Turn it on for one long sequence, such as a batch's lines. See journal/lines-in-order.md.

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 
 	"tally/client"
@@ -35,4 +37,25 @@ func TestARefusalEndsItsSeriesAndNoOther(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestNoCommandOvertakesOneThatIsRefusedLate(t *testing.T) {
+	t.Parallel()
+	s := dialRaw(t, testcluster.Start(t, testcluster.Options{}))
+	const commands, damaged = 50, 3
+	request := &tallyv1.SubmitStreamRequest{Series: 1}
+	for range commands {
+		request.Commands = append(request.Commands, &tallyv1.Command{Id: client.NewID().String(), Data: []byte("line"), Opaque: true})
+	}
+	request.Commands[damaged].Checksum = 1
+	outcomes := s.exchange(request).GetOutcomes()
+	for len(outcomes) < commands {
+		outcomes = append(outcomes, logtest.Must(s.Receive()).GetOutcomes()...)
+	}
+	slices.SortFunc(outcomes, func(a, b *tallyv1.Outcome) int { return cmp.Compare(a.GetSequence(), b.GetSequence()) })
+	for _, o := range outcomes[damaged:] {
+		if o.GetRefusal() == tallyv1.Refusal_REFUSAL_UNSPECIFIED {
+			t.Fatalf("command %d is saved at index %d", o.GetSequence(), o.GetIndex())
+		}
+	}
 }

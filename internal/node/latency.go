@@ -20,9 +20,9 @@ type timedVoter struct {
 	sumUS  atomic.Uint64
 }
 
-func (t *timedVoter) SubmitSummed(entries []verify.Entry, sums []uint64, vet func() error, done func([]voter.Outcome)) error {
+func (t *timedVoter) SubmitSummed(entries []verify.Entry, sums []uint64, series []*voter.Series, vet func() error, done func([]voter.Outcome)) error {
 	start := time.Now()
-	return t.Voter.SubmitSummed(entries, sums, vet, func(outcomes []voter.Outcome) {
+	return t.Voter.SubmitSummed(entries, sums, series, vet, func(outcomes []voter.Outcome) {
 		took, saved := uint64(time.Since(start).Microseconds()), uint64(0)
 		for i := range outcomes {
 			if outcomes[i].Err == nil {

@@ -22,7 +22,7 @@ type answered struct {
 	outcome voter.Outcome
 }
 
-func (a answered) SubmitSummed(_ []verify.Entry, _ []uint64, _ func() error, done func([]voter.Outcome)) error {
+func (a answered) SubmitSummed(_ []verify.Entry, _ []uint64, _ []*voter.Series, _ func() error, done func([]voter.Outcome)) error {
 	go done([]voter.Outcome{a.outcome})
 	return nil
 }

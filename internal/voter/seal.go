@@ -31,6 +31,7 @@ func (s *session) sealIfDue() {
 		s.mu.Unlock()
 		b.leaveOut(refused)
 	}
+	b.refuseFollowers()
 	taken := false
 	s.step(func(now consensus.Clock) {
 		if b.run.Len() == 0 {

@@ -24,7 +24,7 @@ func sealAndReport(t *testing.T, entries []verify.Entry, sums []uint64, harm fun
 	t.Helper()
 	v := &Voter{}
 	v.intake.set(nil, 0)
-	testkit.Must(t, v.SubmitSummed(entries, sums, nil, func(o []Outcome) { outcomes = o }))
+	testkit.Must(t, v.SubmitSummed(entries, sums, nil, nil, func(o []Outcome) { outcomes = o }))
 	raw, sums, p := v.intake.take()
 	harm(raw)
 	b := sealed{parcel: p}
@@ -83,4 +83,25 @@ func TestTheAlarmOfDamagedMemoryStandsAndThenClears(t *testing.T) {
 			t.Errorf("raised before %v, during %v, after %v", before, during, raised())
 		}
 	})
+}
+
+func TestARefusalForAFullWindowEndsItsSeriesInLaterBatchesToo(t *testing.T) {
+	v, one, other := &Voter{}, new(Series), new(Series)
+	v.intake.set(nil, 0)
+	batch := func(series []*Series, refused ...error) []error {
+		testkit.Must(t, v.SubmitSummed(opaques(len(series)), nil, series, nil, func([]Outcome) {}))
+		raw, sums, p := v.intake.take()
+		b := sealed{parcel: p}
+		b.seal(raw, sums)
+		b.leaveOut(refused)
+		b.refuseFollowers()
+		return b.refused
+	}
+	got := batch([]*Series{one, one, nil, other, one}, nil, ErrWindowFull, nil, nil, nil)
+	if !slices.Equal(got, []error{nil, ErrWindowFull, nil, nil, ErrBehindRefusal}) {
+		t.Errorf("its own batch: %v", got)
+	}
+	if got := batch([]*Series{other, one}); !slices.Equal(got, []error{nil, ErrBehindRefusal}) {
+		t.Errorf("the next: %v", got)
+	}
 }

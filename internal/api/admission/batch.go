@@ -24,6 +24,7 @@ type origin struct {
 	stream      *Stream
 	first       uint64 // the sequence number
 	count, cost int
+	series      *voter.Series
 }
 
 // Add appends a stream's command, whose bytes must stay as they are until the batch has been passed.
@@ -31,12 +32,12 @@ func (b *Batch) Add(from *Stream, sequence uint64, entry verify.Entry, sum uint6
 	cost := voter.Cost(entry)
 	b.entries, b.sums, b.cost = append(b.entries, entry), append(b.sums, sum), b.cost+cost
 	if n := len(b.origins); n > 0 {
-		if last := &b.origins[n-1]; last.stream == from && last.first+uint64(last.count) == sequence {
+		if last := &b.origins[n-1]; last.stream == from && last.series == from.series.atVoter && last.first+uint64(last.count) == sequence {
 			last.count, last.cost = last.count+1, last.cost+cost
 			return
 		}
 	}
-	b.origins = append(b.origins, origin{from, sequence, 1, cost})
+	b.origins = append(b.origins, origin{from, sequence, 1, cost, from.series.atVoter})
 }
 
 // Full reports that the batch should be passed before more is added.

@@ -21,7 +21,7 @@ type lane struct {
 	order   []verify.Entry
 }
 
-func (l *lane) submit(entries []verify.Entry, _ []uint64, _ func() error, done func([]voter.Outcome)) error {
+func (l *lane) submit(entries []verify.Entry, _ []uint64, _ []*voter.Series, _ func() error, done func([]voter.Outcome)) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	outcomes := make([]voter.Outcome, len(entries))
@@ -246,7 +246,7 @@ func TestALightStreamWaitsForNoRoundOfBusyOnes(t *testing.T) {
 func TestABacklogOfExpiredIDsOpensTheWindowAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 8000
-		expired := func(entries []verify.Entry, _ []uint64, _ func() error, done func([]voter.Outcome)) error {
+		expired := func(entries []verify.Entry, _ []uint64, _ []*voter.Series, _ func() error, done func([]voter.Outcome)) error {
 			outcomes := refusals(len(entries), voter.ErrUnknown)
 			time.AfterFunc(10*ms, func() { done(outcomes) })
 			return nil

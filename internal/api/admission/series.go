@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tally/internal/voter"
 )
@@ -12,6 +13,8 @@ import (
 type series struct {
 	number uint64 // zero if the stream's commands may overtake
 	broken error  // the answer to its later commands, once one has been refused
+	// atVoter has the voter refuse those that it has already taken.
+	atVoter *voter.Series
 }
 
 // SetSeries says to which series the stream's next commands belong, or with zero to none.
@@ -22,11 +25,14 @@ func (s *Stream) SetSeries(number uint64) {
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
 	s.series = series{number: number}
+	if number != 0 {
+		s.series.atVoter = new(voter.Series)
+	}
 }
 
 func (s *series) noteRefusal(err error) {
 	if s.number != 0 && s.broken == nil {
-		s.broken = fmt.Errorf("%w: an earlier command of its series was refused: %s", voter.ErrFull, err.Error())
+		s.broken = fmt.Errorf("%w: %s", voter.ErrBehindRefusal, err.Error())
 	}
 }
 
@@ -42,6 +48,17 @@ func (s *series) noteOutcomes(outcomes []voter.Outcome) (gap bool) {
 		}
 	}
 	return false
+}
+
+// series gives that of each entry, or nil if none is in one.
+func (b *Batch) series() (each []*voter.Series) {
+	if !slices.ContainsFunc(b.origins, func(o origin) bool { return o.series != nil }) {
+		return nil
+	}
+	for _, o := range b.origins {
+		each = append(each, slices.Repeat([]*voter.Series{o.series}, o.count)...)
+	}
+	return each
 }
 
 func (o origin) inBrokenSeries() bool { return o.stream.series.broken != nil }

@@ -23,11 +23,11 @@ func TestASeriesReachesTheVoterWithoutAGap(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var l lane
 				memory := budget.NewPool("bytes", 96<<20)
-				q := New(func(entries []verify.Entry, sums []uint64, vet func() error, done func([]voter.Outcome)) error {
+				q := New(func(entries []verify.Entry, sums []uint64, series []*voter.Series, vet func() error, done func([]voter.Outcome)) error {
 					if slices.ContainsFunc(entries, func(e verify.Entry) bool { return string(e.Command) == c.refused }) {
 						return voter.ErrUnavailable
 					}
-					return l.submit(entries, sums, vet, done)
+					return l.submit(entries, sums, series, vet, done)
 				}, func(bool) bool { return false }, memory)
 				u, other := open(t, q, "file"), open(t, q, "file")
 				drain := func() {
