@@ -22,7 +22,10 @@ func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 type freshReading[T any] = func(context.Context, *node, Freshness) (T, error)
 
 // askFresh is ask for a read with a freshness, all of whose answer is proved.
-func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read freshReading[T]) (T, error) {
+func askFresh[T any](ctx context.Context, r *Reader, fresh Freshness, read freshReading[T]) (none T, _ error) {
+	if err := fresh.check(); err != nil {
+		return none, err
+	}
 	return ask(ctx, r, behind(r, fresh, read))
 }
 

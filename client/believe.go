@@ -89,6 +89,9 @@ func believe[T any, P verifiedAnswer[T]](ctx context.Context, r *Reader, fresh F
 
 // put returns the first answer of the reader's own nodes.
 func put[T any](ctx context.Context, r *Reader, fresh Freshness, unproved bool, q question[T]) (reply[T], error) {
+	if err := fresh.check(); err != nil {
+		return reply[T]{}, err
+	}
 	return ask(ctx, r, asking(r, demand{Freshness: fresh, unproved: unproved}, q))
 }
 

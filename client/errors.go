@@ -15,8 +15,9 @@ var (
 	ErrUnknown = errors.New("outcome unknown")
 	// ErrExpired means that the id is not in the log and is too old ever to get there.
 	ErrExpired = errors.New("id expired")
-	// ErrClash means that the id is in the log with other bytes or another submitter.
-	ErrClash = errors.New("id already used")
+	// ErrClash means that the id is in the log with other bytes or another submitter. That may be an earlier try
+	// of the same payment, with another memo or from another credential of the owner.
+	ErrClash = errors.New("id already used, perhaps by an earlier try of this command, so look it up before you use a new one")
 	// ErrFull means that there is too much work in hand. Try again after a pause.
 	ErrFull = errors.New("too busy")
 	// ErrInvalid means that the request is malformed or too large.

@@ -19,6 +19,7 @@ var ErrForgotten = errors.New("reference may be forgotten")
 // FindReference returns the entry that booked a submitter's reference. An empty submitter is the caller, and the date may be zero.
 // A booking under the very date that is asked for is proved. No proof covers the rest, so it takes two voters: that the ledger
 // remembers a booking of the text under another date, [ErrNotFound] and [ErrForgotten].
+// ErrNotFound does not settle a try that ended with [ErrUnknown]. Only its id does: see [Client.BookAs] and [Reader.Lookup].
 func (r *Reader) FindReference(ctx context.Context, submitter string, reference ledger.Reference, fresh Freshness) (Found, error) {
 	if err := r.requireLedger(); err != nil {
 		return Found{}, err
@@ -57,7 +58,7 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 
 func absentReference(reference ledger.Reference, response *tallyv1.FindReferenceResponse, verified Verified) error {
 	if response.GetStatus() == "not_booked" {
-		return fmt.Errorf("%w: the reference %q is not booked at verified index %d", ErrNotFound, reference.Text, verified.Index)
+		return fmt.Errorf("%w: the reference %q is not booked at verified index %d, though a try whose outcome is unknown may still book it", ErrNotFound, reference.Text, verified.Index)
 	}
 	if response.GetForgottenMs() == ledger.AnyDate {
 		return fmt.Errorf("%w: %q was used before, and the ledger cannot know for what or under which date", ErrForgotten, reference.Text)

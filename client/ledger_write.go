@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tally/ledger"
+	"tally/verify"
 )
 
 // LedgerCommand returns a command of the ledger with its memo, under a new id.
@@ -33,28 +34,36 @@ func (r *Reader) checkForLedger(c Command) error {
 	return r.requireLedger()
 }
 
-// Booking is the receipt of a ledger command, with its result decoded.
+// Booking is the receipt of a ledger command, with its result decoded. With an error its Outcome.Code is [ledger.Unknown].
 type Booking struct {
 	Receipt
 	Outcome ledger.Result
 }
 
 // Book submits a command of the ledger under a new id, and waits until two voters agree on its outcome. A refusal is no error: see Outcome.Code.
-// After [ErrUnknown] only a [ledger.Referenced] command is safe to book again.
+//
+// After [ErrUnknown], call [Client.BookAs] with the Booking's ID. A [ledger.Referenced] command is booked at most once under
+// any ids, but a refusal under a new id does not settle the earlier try, which may still be booked.
 func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) (Booking, error) {
+	return c.BookAs(ctx, NewID(), command, memo)
+}
+
+// BookAs is [Client.Book] under a given id. With an earlier try's id, command and memo, it gives that try's one outcome.
+func (c *Client) BookAs(ctx context.Context, id verify.ID, command ledger.Command, memo string) (Booking, error) {
+	unknown := ledger.Result{Code: ledger.Unknown}
 	if err := ledger.Check(command); err != nil {
-		return Booking{}, fmt.Errorf("%w: %w", ErrInvalid, err)
+		return Booking{Receipt{ID: id}, unknown}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	saved := LedgerCommand(command, memo)
-	saved.Data, saved.Confirm = ledger.NameOwner(saved.Data, c.Name()), true
+	saved.ID, saved.Data, saved.Confirm = id, ledger.NameOwner(saved.Data, c.Name()), true
 	receipt, err := c.Submit(ctx, saved)
 	if err != nil {
-		receipt.ID = saved.ID
-		return Booking{Receipt: receipt}, err
+		receipt.ID = id
+		return Booking{receipt, unknown}, err
 	}
 	outcome, err := ledger.ResultOf(saved.Data, receipt.Result)
 	if err != nil {
-		return Booking{Receipt: receipt}, unknownf("entry %d is saved, but: %w", receipt.Index, err)
+		return Booking{receipt, unknown}, fmt.Errorf("%w: entry %d is saved, but: %w", ErrUnknown, receipt.Index, err)
 	}
 	return Booking{receipt, outcome}, nil
 }

@@ -41,9 +41,7 @@ func (r *Reader) query(query []byte) question[Answer] {
 			a.absent = fmt.Errorf("%w: the state machine has no answer at verified index %d", ErrNotFound, verified.Index)
 		}
 		a.value = Answer{response.GetAnswer(), verified}
-		// A voter of the previous release cannot answer at a given time, so while it is up the answers must be equal at whichever indexes.
-		unpinned := d.atTime != 0 && response.GetAtTimeMs() == 0
-		a.open = &claim{what: whatQuery, text: fmt.Sprint(response.GetFound(), " ", string(response.GetAnswer())), at: verified, lasting: unpinned}
+		a.open = &claim{what: whatQuery, text: fmt.Sprint(response.GetFound(), " ", string(response.GetAnswer())), at: verified}
 		return a, err
 	}
 }

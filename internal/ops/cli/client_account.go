@@ -107,6 +107,9 @@ func (a *app) printBalance(b client.Balance) error {
 }
 
 func (a *app) printPastBalance(ctx context.Context, r *client.Reader, account uint64, at client.Point) error {
+	if err := a.checkInLog(ctx, r, "--before", &at); err != nil {
+		return err
+	}
 	b, err := r.BalanceAt(ctx, account, at)
 	if err != nil {
 		return err

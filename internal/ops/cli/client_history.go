@@ -25,14 +25,18 @@ type movementView struct {
 	Balance *int64 `json:"balance,omitempty"`
 	Held    *int64 `json:"held,omitempty"`
 	Hidden  bool   `json:"hidden,omitempty"`
+	// Unconfirmed is the node on whose word alone it is hidden.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
 // hiddenSummary stands for an entry of which the account's owner sees only its own line.
 const hiddenSummary = "another name's legs, or holds that expired"
 
 func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) movementView {
-	v := movementView{entryView: entryView{Index: m.Index, Summary: hiddenSummary}, Account: account, Change: m.Step.Change, Hidden: m.Hidden}
-	if !m.Hidden {
+	v := movementView{entryView: entryView{Index: m.Index}, Account: account, Change: m.Step.Change, Hidden: m.Hidden, Unconfirmed: m.Unconfirmed}
+	if m.Hidden {
+		v.Summary = summarizeMovement(m)
+	} else {
 		v.entryView = viewRecord(genesis, m.Record)
 	}
 	v.ResultProved, v.ResultConfirmed, v.Time = m.Proved, m.Proved, m.Time
@@ -43,6 +47,9 @@ func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) mov
 }
 
 func summarizeMovement(m client.Movement) string {
+	if m.Unconfirmed != "" {
+		return hiddenSummary + " (not proved: the word of " + m.Unconfirmed + ")"
+	}
 	if m.Hidden {
 		return hiddenSummary
 	}

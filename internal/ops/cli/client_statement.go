@@ -51,7 +51,7 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 				return err
 			}
 			return a.withReaderFor(&f, func(r *client.Reader) error {
-				if err := a.checkNoDate(command.Context(), r, query.Since.Index); err != nil {
+				if err := cmp.Or(a.checkInLog(command.Context(), r, "--since", since.point), a.checkInLog(command.Context(), r, "--until", until.point)); err != nil {
 					return err
 				}
 				var summary client.StatementSummary
@@ -91,19 +91,25 @@ func checkStatementFlags(query client.StatementQuery, extension string) error {
 	return nil
 }
 
-// checkNoDate refuses an index past the log's end that reads as a day, such as 20270105. Its statement would be empty.
-func (a *app) checkNoDate(ctx context.Context, r *client.Reader, index uint64) error {
-	day, notDay := time.Parse("20060102", strconv.FormatUint(index, 10))
-	if notDay != nil || day.Year()/100 != 20 {
-		return nil //nolint:nilerr // it can only be an index
+// checkInLog refuses a flag's index if it is past the log's end, as a date without its hyphens is.
+func (a *app) checkInLog(ctx context.Context, r *client.Reader, flag string, at *client.Point) error {
+	if at == nil || at.Index == 0 {
+		return nil
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
 	c, err := r.Certificate(ctx, client.Freshness{})
-	if err == nil && index > c.Size {
-		return usageError("--since %d is an index past the log's end; write a date as %s", index, day.Format(time.DateOnly))
+	if err == nil && at.Index > c.Size { // Only a barrier shows that it is not just past this node's end.
+		c, err = r.Certificate(ctx, client.Freshness{Barrier: true})
 	}
-	return err
+	if err == nil && at.Index > c.Size {
+		date := "YYYY-MM-DD"
+		if day, err := time.Parse("20060102", strconv.FormatUint(at.Index, 10)); err == nil {
+			date = day.Format(time.DateOnly)
+		}
+		return usageError("%s %d is an index past the log's end at %d; write a date as %s", flag, at.Index, c.Size, date)
+	}
+	return nil // The read itself outlasts an outage, or reports it.
 }
 
 // writeStatement allows the timeout for each answer of a node, and not for the whole.

@@ -147,6 +147,9 @@ func expiredAtOnce(err error, advice string) error {
 		"Check the clock, which shows %s. %s", err.Error(), time.Now().UTC().Format(time.RFC3339), advice)
 }
 
+// errOnlyThisTry goes with each refusal. No node can tell whether a voter that is out of reach holds an earlier try.
+var errOnlyThisTry = errors.New("that settles only this id: an earlier try whose outcome was unknown may still be booked, so run that one again with its --id")
+
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8
 
@@ -192,7 +195,7 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint
 	}
 	if view.refused() {
-		return errors.Join(view.refusal(), err)
+		return errors.Join(view.refusal(), errOnlyThisTry, err)
 	}
 	return withExit(code, err)
 }

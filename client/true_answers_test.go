@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
+)
+
+func TestEqualAnswersOfTwoIndexesAreNoAgreement(t *testing.T) {
+	b := startBank(t)
+	paid := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 5}, "")
+	// It cannot answer at a log time, as a voter of an early release, and never states a prefix that the other does.
+	wrong := &liar{edit: func(m proto.Message) {
+		if answer, is := m.(*tallyv1.QueryResponse); is {
+			if answer.GetAtTimeMs() == 0 {
+				answer.Verified.Index = paid
+			}
+			answer.AtTimeMs, answer.Verified.Root = 0, make([]byte, 32)
+		}
+	}}
+	wrong.serveAs(t, b.Cluster, b.Voters[1])
+	if answer, err := withWrongVoter(b, wrong, b.Voters[2]).Query(b.Context(), ledger.LocationQuery(10), client.Freshness{}); err == nil {
+		t.Errorf("no two voters answered from one prefix, and it believes %+v", answer.Verified)
+	}
+}
+
+func TestABookingThatFailsIsNotOKAndItsIDSettlesIt(t *testing.T) {
+	b := startBank(t)
+	payment := rent("R", time.Now())
+	_, err := b.admin.FindReference(b.Context(), "", ledger.Reference{Text: "R"}, barrier)
+	if !errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), "may still book it") {
+		t.Errorf("before it is booked: %v", err)
+	}
+	closed := b.Client("admin")
+	closed.Close()
+	failed, err := closed.Book(b.Context(), payment, "")
+	if err == nil || failed.Outcome.Code.Booked() {
+		t.Fatalf("%v, %v", failed.Outcome.Code, err)
+	}
+	first := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
+	again := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
+	if first.ID != failed.ID || again.Index != first.Index || again.Outcome.Code != ledger.OK {
+		t.Errorf("%+v, and then %+v", first, again)
+	}
+}
+
+func TestAReadThatCannotBeMeantIsRefused(t *testing.T) {
+	b := startBank(t)
+	negative := client.Freshness{MaxStaleness: -time.Second}
+	_, balance := b.alice.Balance(b.Context(), 10, negative)
+	_, certificate := b.alice.Certificate(b.Context(), negative)
+	_, _, statement := b.statement(b.alice.Reader, client.StatementQuery{Account: 10, Since: client.Point{Index: 202701}}, barrier)
+	for what, err := range map[string]error{"a balance of negative age": balance, "a certificate of negative age": certificate, "a statement past the end": statement} {
+		if !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+func TestAMovementThatIsHiddenOnOneNodesWordSaysSo(t *testing.T) {
+	b := startBank(t)
+	_, hidden, _ := cutOffAfterHiddenEntry(b)
+	for _, unproved := range []bool{false, true} {
+		r := readerWith(b, "alice", func(c *client.Config) { c.Unproved = unproved }, b.Voters[0].Address)
+		logtest.Must(r.Statement(b.Context(), client.StatementQuery{Account: 10}, client.Freshness{}, func(m client.Movement) error {
+			if (m.Unconfirmed != "") != (unproved && m.Index == hidden) {
+				t.Errorf("with Unproved %t, entry %d is on the word of %q", unproved, m.Index, m.Unconfirmed)
+			}
+			return nil
+		}))
+	}
+}
