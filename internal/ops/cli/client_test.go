@@ -128,7 +128,7 @@ func TestAStatementProvesItsBalancesAndOverwritesNothingUnasked(t *testing.T) {
 	s.MustRun("statement", "2", "--output", path, "--since", last, "--overwrite")
 	s.want(0, "balance of 7, that leaves 12", "verify", path)
 	s.want(0, `"x;'=1+1"`, "statement", "2")
-	s.want(0, "has 0 movements", "statement", "2", "--since", "1000000", "--output", filepath.Join(s.dir, "none.csv"))
+	s.want(0, "has 0 movements", "statement", "2", "--since", s.field("index", "submit", "after its movements"), "--output", filepath.Join(s.dir, "none.csv"))
 	s.want(0, "balance of 7", "balance", "2", "--before", last)
 	s.want(4, "not open", "balance", "2", "--before", "2020-01-01")
 	s.want(1, "has not come yet", "balance", "2", "--before", "2999-01-01")
