@@ -14,6 +14,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 
@@ -57,7 +58,7 @@ func TestALearnerCannotPassOffAnOpaqueEntryAsABooking(t *testing.T) {
 }
 
 func TestALearnerCannotPassOffAForgottenBookingOfAReference(t *testing.T) {
-	b := startBank(t)
+	b := startBankWith(t, testcluster.Options{FourthRules: true}) // That version books a forgotten text again.
 	b.MustRun("bounds", "references=128")
 	now := time.Now()
 	b.book(b.admin, rent("RENT", now.AddDate(0, 0, -30)), "")
@@ -76,6 +77,7 @@ func TestALearnerCannotPassOffAForgottenBookingOfAReference(t *testing.T) {
 		b.book(b.admin, rent(fmt.Sprint(i), now.AddDate(0, 0, i/20-29)), "")
 	}
 	again := b.book(b.admin, rent("RENT", now), "")
+	b.MustRun("upgrade", "finish")
 	b.Await(func() error { // The voter that is asked may lag.
 		found, err := r.FindReference(b.Context(), "", ledger.Reference{Text: "RENT", Date: now}, client.Freshness{})
 		if err == nil && found.Index != again {
@@ -113,7 +115,7 @@ func TestALearnerThatUsesUpAReadsTimeDeniesNothing(t *testing.T) {
 }
 
 func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {
-	b := startBank(t)
+	b := startBankWith(t, testcluster.Options{FourthRules: true}) // That version books a forgotten text again.
 	b.MustRun("bounds", "references=128")
 	now := time.Now()
 	first := b.book(b.admin, rent("RENT", now.AddDate(0, 0, -30)), "")
@@ -121,6 +123,7 @@ func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {
 		b.book(b.admin, rent(fmt.Sprint(i), now.AddDate(0, 0, i/20-29)), "")
 	}
 	again := b.book(b.admin, rent("RENT", now), "")
+	b.MustRun("upgrade", "finish")
 	l := new(liar)
 	l.heed = func(_ protoreflect.Message, m proto.Message) error {
 		found, is := m.(*tallyv1.FindReferenceResponse)

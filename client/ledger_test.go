@@ -28,9 +28,12 @@ type bank struct {
 	admin, alice, bob *client.Client
 }
 
-func startBank(t *testing.T) bank {
+func startBank(t *testing.T) bank { return startBankWith(t, testcluster.Options{}) }
+
+func startBankWith(t *testing.T, options testcluster.Options) bank {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob"}})
+	options.Clients = []string{"alice", "bob"}
+	c := testcluster.Start(t, options)
 	b := bank{c, t, c.Client("admin"), c.Client("alice"), c.Client("bob")}
 	b.book(b.admin, ledger.Open{Account: 1, Issuing: true}, "")
 	b.book(b.admin, ledger.Open{Account: 10, Count: 2, Owner: "alice", Amount: 100, From: 1}, "")

@@ -6,3 +6,12 @@
 - **Fix.** The switch notes its time in a field of its own, which only new files must vouch for. A begun file stops only if a claim is newer than its beginning. That time is now noted for names that had a floor too, whose `--new` had covered too little.
 - **Test.** `TestAFileGoesOnAcrossTheSwitchIfNothingIsForgotten`, `TestTheSwitchStopsOnlyAFileThatAClaimMayHaveOverlapped`.
 - **Cost.** Eight spare bytes of a name's row, from version 3 on.
+
+# A later bug of this name: a partial post was paid again by a file
+
+- **Found by** a model tester.
+- **How it showed.** A hold of 250 was posted for 200, and a line of 200 was paid too.
+- **Cause.** Only the held amount was noted. The amount of an open was not noted either.
+- **Fix.** `ledger/same_payment.go` says what each command pays, for the ledger and the sender. Posts and opens under version 4 are looked for in histories.
+- **Test.** `TestAPaymentStopsTheSameLinesWhetherOrNotItIsNoted` failed without the fix. The unchanged script and its control pass.
+- **Cost.** A note for each post and funded account. After an upgrade, an owner that may have made either reads its earlier history for each new file.

@@ -21,7 +21,7 @@ import (
 // hashes here must stay as the releases computed them.
 
 // checkEarlierReleases refuses a name that an earlier release has used, and without Again or Repeats a file that one has sent.
-func (j *Job) checkEarlierReleases(ctx context.Context) error {
+func (j *Job) checkEarlierReleases(ctx context.Context, state standing) error {
 	commands := j.commands
 	used, err := j.findTrace(ctx, earlierKey("batch", []byte(j.Batch)), []byte("tally batch\n"+j.Batch+"\n"), j.File.Name+"."+j.Batch)
 	if err != nil {
@@ -32,7 +32,7 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 		return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
 	}
 	if j.Again || j.Repeats != "" {
-		return nil
+		return j.checkInterrupted(ctx, state)
 	}
 	sent, err := j.findTrace(ctx, ledger.Digest(commands[:]), slices.Concat([]byte("tally bulk\n"), commands[:]), j.File.Name)
 	if err == nil && !sent {
@@ -46,6 +46,16 @@ func (j *Job) checkEarlierReleases(ctx context.Context) error {
 		rest += fmt.Sprintf(" If %s.progress is left from another file of this name, delete it.", j.File.Name)
 	}
 	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
+}
+
+// checkInterrupted refuses a file that an earlier release left half paid, unless that is waived by its index or a batch has sent the file since.
+func (j *Job) checkInterrupted(ctx context.Context, state standing) error {
+	row, err := j.attemptRow(ctx, "", 0)
+	if err != nil || row.Done == 0 || row.Done >= row.Lines || row.Began < j.WaiveBefore || state.Twin != 0 {
+		return err
+	}
+	rest, err := j.describeRest(ctx, "")
+	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --waive-before %d", j.File.Name, ErrSentBefore, rest, row.Began+1))
 }
 
 func earlierDigest(file *bulkfile.File) verify.Hash {
@@ -112,6 +122,11 @@ func (j *Job) describeRest(ctx context.Context, batch string) (string, error) {
 			return fmt.Sprintf("Up to %d of its lines are still refused, the last in entry %d. %s", row.Refused-min(row.Refused, retry.Booked+retry.Repeated), row.Refusal, advice), err
 		}
 		row = retry
+	}
+	if batch == "" { // The rows of a named run cannot be found without its name.
+		if named, err := askFor[bool](ctx, j, ledger.BoundFileQuery(ledger.Digest(j.commands[:]))); err != nil || named {
+			return "It was also sent under a --batch name: give that one to see which lines are left.", err
+		}
 	}
 	return "None of its lines is left to pay.", nil
 }

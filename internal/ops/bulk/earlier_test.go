@@ -94,3 +94,17 @@ func TestBeforeTheUpgradeIsFinishedFilesGoByTheOldProgram(t *testing.T) {
 	w := newWorld(t, 3)
 	w.want(w.job("may", "1,2,7"), "tally upgrade finish", "previous release")
 }
+
+func TestAgainDoesNotCoverAFileThatAnEarlierReleaseLeftHalfPaid(t *testing.T) {
+	t.Parallel()
+	w, line := newWorld(t, 3), pay(1, 2, 8)
+	j := again(w.job("may", "1,2,8 1,3,8"))
+	commands := earlierDigest(j.File)
+	file := ledger.Digest(commands[:])
+	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2}, ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line})
+	w.begin(newest, nil)
+	w.want(j, "from line 3 on", "add --waive-before")
+	w.wantPaid(2, 8)
+	w.want(followAdvice(t, j), "ok, 2 booked")
+	w.want(again(w.job("june", "1,2,8 1,3,8")), "ok, 2 booked")
+}

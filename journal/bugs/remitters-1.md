@@ -1,0 +1,8 @@
+# remitters-1: a file that was cut across the upgrade was paid again from its first line
+
+- **Found by** a model tester.
+- **How it showed.** 9981875a's run was interrupted, and the script's `--again` then had a named batch pay every line.
+- **Cause.** That flag returned before the old row was read. The report also spoke for named runs, whose rows it had not read.
+- **Fix.** A half-paid row stops the file unless its index is waived (`checkInterrupted`). **Still open:** an old run that had a name is found only under that name.
+- **Test.** `TestAgainDoesNotCoverAFileThatAnEarlierReleaseLeftHalfPaid`.
+- **Cost.** One query for a new batch.
