@@ -77,7 +77,6 @@ func TestALearnerCannotPassOffAForgottenBookingOfAReference(t *testing.T) {
 		b.book(b.admin, rent(fmt.Sprint(i), now.AddDate(0, 0, i/20-29)), "")
 	}
 	again := b.book(b.admin, rent("RENT", now), "")
-	b.MustRun("upgrade", "finish")
 	b.Await(func() error { // The voter that is asked may lag.
 		found, err := r.FindReference(b.Context(), "", ledger.Reference{Text: "RENT", Date: now}, client.Freshness{})
 		if err == nil && found.Index != again {
@@ -123,7 +122,6 @@ func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {
 		b.book(b.admin, rent(fmt.Sprint(i), now.AddDate(0, 0, i/20-29)), "")
 	}
 	again := b.book(b.admin, rent("RENT", now), "")
-	b.MustRun("upgrade", "finish")
 	l := new(liar)
 	l.heed = func(_ protoreflect.Message, m proto.Message) error {
 		found, is := m.(*tallyv1.FindReferenceResponse)
