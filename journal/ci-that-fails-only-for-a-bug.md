@@ -1,0 +1,35 @@
+# A CI that fails only for a bug
+
+CI refused [three submissions in a row](set-aside/README.md), each for other tests. It ran six lanes and the compiler at once.
+
+## What changed
+
+- Downloads and the earlier releases come first. Compiling, linting and the simulated churn follow, and only then the lanes with clusters.
+- Each lane has its own network, processes, `/dev/shm` and temporary folder. No result is cached, and nothing is retried.
+- One `go test ./...` replaces three lists of packages, so that CI runs the README's command. A wrapper gives each package the disk or memory, and two packages the whole machine.
+  Running that command in a lane of its own would have run most tests twice.
+- The log ends with each failed package's first panic or race report.
+
+## The tests that had failed
+
+A model repeated each on two to four cores that the other loops and the compiler shared. None failed.
+
+| test | cause | passes in a row |
+|---|---|---|
+| `TestBytesThatChangeAfterSubmitAreNeverSaved` | The test's: [ci-1](bugs/ci-1.md) | 153 in 20 minutes under the race detector, and 20 with the delayed writes that showed the race |
+| `TestRealPacketsAreMendedAndAnOutageIsTold` | The product's: [ci-2](bugs/ci-2.md) | 3,200, with 20 copies on two cores. Before the fix 7 of about 3,100 failed there |
+| `TestFilesOfTheLastReleaseAreNotPaidAgain` | The test's: [ci-3](bugs/ci-3.md) | 51 in 20 minutes, and 10 on nearly idle cores. With a file of 100 lines it fails, since its fault comes too late |
+| `TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds` | Its message, "cannot read its copy", came from a check that the refused code had and e0dc65d7 lacks. Why that read failed was not traced | 125 in 20 minutes |
+| `TestEveryStorageCallFailsInTurn`, under load lastingly on one voter | **Not found** | 10 in 20 minutes |
+| The lab under the race detector | **Not found.** Its report was not at hand | 6 |
+| The checker's seeds 213, 38525034146 and 106241140806 (inventory-16) | Likely starvation. They now pass under the present limits, with the checker stalled for 9 to 16 s | 1 each. The first upgraded from 9981875a |
+| `examples/settlement` (inventory-21) | **Not found** | 55 in 10 minutes |
+
+Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](bugs/heralds-1.md), which is fixed. The silent connection and the slow dial were not traced.
+
+## Full runs
+
+| commit | outcome | cause |
+|---|---|---|
+| e0dc65d7 | Passed in 794 s | |
+| e0dc65d7 | Failed | [ci-3](bugs/ci-3.md) |
