@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
 )
 
@@ -109,23 +110,29 @@ func TestOneSoundNotaryOutweighsTwoStaleOnes(t *testing.T) {
 	})
 	t.Run("in a readmission", func(t *testing.T) { // With their marks, the other two are a whole old quorum.
 		s := goBack(t)
-		s.link(b, c, cut)
+		for i := range s.machines {
+			s.link(i, (i+1)%3, cut)
+		}
 		s.pass(500 * ms)
-		m := s.machines[a]
-		for range 100 {
-			s.pass(ms)
-			now := m.clock()
-			now.Mono += 70 * ms
-			for _, e := range m.clone().core.Flush(now).Messages {
+		m, members := s.machines[a], s.report(a).Membership
+		core, now := m.clone().core, m.clock()
+		nextStatus := func() *consensus.Status {
+			now.Mono += 100 * ms
+			for _, e := range core.Flush(now).Messages {
 				if status, ok := consensus.Bare(e.Message).(*consensus.Status); ok {
-					if status.Generation == s.report(a).Membership.Seats[a].Generation || !s.report(a).Seats[b].Proven {
-						t.Errorf("it asks for a key, or its peers are not proven:\n%s", s.describe())
-					}
-					return
+					return status
 				}
 			}
+			t.Fatal("it sends no status")
+			return nil
 		}
-		t.Error("it sends no status")
+		run := nextStatus().Run
+		for _, seat := range members.Seats[b:] {
+			core.Receive(now, seat.Identity, consensus.Counted{Header: rollback.Header{Count: rollback.Count{Key: 1}}, Message: &consensus.Status{Key: seat.Key, EchoRun: run}})
+		}
+		if nextStatus().Generation == members.Seats[a].Generation || !core.Report().Seats[b].Proven {
+			t.Errorf("it asks for a key, or its peers are not proven: %+v", core.Report())
+		}
 	})
 }
 
