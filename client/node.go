@@ -123,11 +123,13 @@ func without(targets, others []target) []target {
 }
 
 // otherVoters lists the voters that a read may turn to when the reader's own nodes will not do.
+// One that is listed only by its address is among them, since that connection has not checked its seat.
 func (r *Reader) otherVoters() []target {
 	if r.alone {
 		return nil
 	}
-	return without(r.voters(), r.candidates())
+	own := r.candidates()
+	return slices.DeleteFunc(slices.Clone(r.voters()), func(t target) bool { return slices.Contains(own, t) })
 }
 
 // seated reports whether the node's unary answers are the word of a voter that holds its seat, for all that the reader knows now.

@@ -240,7 +240,11 @@ func (f *field) settles(r *Reader, a runner, err error) bool {
 	if !pruned && passing(err) || errors.Is(err, ErrUnproved) {
 		f.resting = append(f.resting, a)
 	} else if f.reserve != nil && (pruned || refusal(err)) {
-		f.targets, f.reserve = slices.Concat(f.targets, f.reserve()), nil
+		more := f.reserve()
+		if pruned { // That needs no seat, so nobody is asked twice.
+			more = without(more, f.targets)
+		}
+		f.targets, f.reserve = slices.Concat(f.targets, more), nil
 	}
 	return false
 }
