@@ -98,6 +98,9 @@ func (k *Keeper) Close() {
 }
 
 func (k *Keeper) run() {
+	if a := k.options.Archive; a != nil {
+		_ = a.Adopt(k.ctx) // Before the node knows whether it keeps the archive. If it does, its steps meet the same error.
+	}
 	lastGood := time.Now()
 	for k.ctx.Err() == nil {
 		more, err := k.retain()

@@ -7,7 +7,7 @@ import (
 )
 
 func (k *Keeper) identify(use Use) (identified bool, err error) {
-	err = use.Archive.Identify(k.ctx)
+	err = use.Archive.Adopt(k.ctx)
 	if !errors.Is(err, archive.ErrUnlabelled) || use.Known {
 		return err == nil, err
 	}

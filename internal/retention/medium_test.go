@@ -196,3 +196,15 @@ func TestAVoterSavesVanishedSealsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAnArchiveThatWasJustCopiedIsMadeDurable(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	dir, rot := disktest.Rotting(t)
+	objects, s := h.archived(t)
+	s.SetFloor(s.Size())
+	testkit.Must(t, errors.Join(retainAll(s), os.CopyFS(dir, os.DirFS(objects.dir))))
+	s.UseArchive(Use{Archive: logtest.Must(archive.Open(dir, h.Genesis)), Keep: true})
+	testkit.Must(t, retainAll(s))
+	rot([]byte("memo 1000")) // It fails unless the medium has that.
+}

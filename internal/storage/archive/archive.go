@@ -93,6 +93,7 @@ type Archive struct {
 	kept      *lru.Cache[roots.Subtree, keptAnswer] // what that has answered
 
 	claim     claim
+	synced    atomic.Bool
 	fetches   singleflight.Group // of heads
 	lastTable atomic.Uint64
 

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"tally/internal/storage/archive/bucket"
 )
 
 // ErrUnlabelled means that nothing shows a place to be the archive. It may be a mount point with nothing mounted.
@@ -19,9 +21,22 @@ func (a *Archive) labelName() string { return a.origin.String() + "/label" }
 // Identify checks that the place is this log's archive.
 func (a *Archive) Identify(ctx context.Context) error {
 	_, err := a.objects.Get(ctx, a.labelName(), 0, 1)
+	if err != nil { // What comes back may be a copy.
+		a.synced.Store(false)
+	}
 	if errors.Is(err, ErrMissing) {
 		return ErrUnlabelled
 	}
+	return err
+}
+
+// Adopt is Identify for a node that relies on the archive. The first time, it makes all there durable: cp and mv sync nothing.
+func (a *Archive) Adopt(ctx context.Context) error {
+	if err := a.Identify(ctx); err != nil || a.synced.Load() {
+		return err
+	}
+	err := bucket.Sync(ctx, a.objects)
+	a.synced.Store(err == nil)
 	return err
 }
 

@@ -1,0 +1,15 @@
+# masons-2: an archive that was just moved was lost in a power cut
+
+**Found by** a model tester.
+
+**How it showed.** A folder archive was moved to another volume, the nodes started on it, and the power failed 15 s after the move. Its packs were empty, and what had been pruned was gone.
+
+**Cause.** A start synced the data folder, and not the archive.
+
+**Fix.** A node syncs the file system of a folder archive when it first finds its label, and again after an outage (`Archive.Adopt`).
+
+**What is left.** Readiness does not wait for that sync, since a node must start while its archive hangs. Nothing covers the time before the start, or a copy made on a file server.
+
+**Test.** `TestAnArchiveThatWasJustCopiedIsMadeDurable` in `internal/retention`.
+
+**Cost.** One `syncfs` at each start. Not measured.
