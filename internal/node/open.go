@@ -156,10 +156,24 @@ func (n *node) close() (err error) {
 	return err
 }
 
+// waitingLearners have told this voter that their logs stand still. Without its state it has no roster, and knows no others.
+func (n *node) waitingLearners() (addresses []string) {
+	const most = 8
+	if !n.attending.Load() {
+		return nil
+	}
+	for _, caller := range n.register.List().GetCallers() {
+		if caller.GetAddress() != "" && len(addresses) < most {
+			addresses = append(addresses, caller.GetAddress())
+		}
+	}
+	return addresses
+}
+
 // sources lists nodes that may hold a copy of damaged entries. The store can ask while the node still opens.
 func (n *node) sources() []string {
 	if n.opened.Load() {
-		return n.feed.Sources()
+		return append(n.feed.Sources(), n.waitingLearners()...)
 	}
 	addresses := slices.Clone(n.Settings.Peers)
 	for _, seat := range n.Genesis.Membership.Seats {

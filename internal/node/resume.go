@@ -83,6 +83,7 @@ func (n *node) attend() (err error) {
 		if n.register, err = witness.Open(n.replica, n.FS, n.Settings.Data, n.Logger); err != nil {
 			return err
 		}
+		n.attending.Store(true)
 	} else {
 		n.memory = witness.Remember(n.replica, n.FS, n.Settings.Data, n.Logger)
 	}

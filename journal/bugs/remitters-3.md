@@ -6,7 +6,7 @@
 
 **Cause.** The reader joined only cells of the column `amount`, and only with all decimal places.
 
-**Fix.** `doubtNumbers` also joins ignored cells, and an account before a memo. A total settles the doubt only if the two readings differ in their amounts. References that a spreadsheet has changed, such as `417.0` and `#N/A`, are refused too.
+**Fix.** `doubtNumbers` also joins ignored cells, and an account before a memo. A total settles the doubt only if the two readings differ in their amounts.
 
 **Still open.** An account that is typed with a comma before any other column is not doubted. `100,101,5000,417` would otherwise be refused, as perhaps from account `100,101`, and so would most files with short accounts and numeric references.
 

@@ -24,6 +24,9 @@ func (n *stopped) readLog(ctx context.Context, s *Survivor, each func(uint64, st
 		})
 	}
 	for next < size && read(size) != nil && ctx.Err() == nil {
+		if !n.store.HasArchive() {
+			_ = n.useArchive() // The store mends itself from that, if there is one.
+		}
 		err := read(next + 1) // One entry fails all that are read with it.
 		if err == nil {
 			continue

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"tally/client"
+	"tally/internal/ops/successor"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
@@ -36,4 +38,57 @@ func TestASuccessorTakesEachEntryFromASurvivorThatHasItWhole(t *testing.T) {
 	d.mustFound(d.found(voters...))
 	d.begin([]*testcluster.Node{a, learner}, voters...)
 	d.mustKeep(payment, kept.Index, 512, voters[0], voters[1], a, learner)
+}
+
+// rotBehindAPayment ends the voters after a payment that the learner lacks, and damages an earlier entry on the first of them.
+func (d *drill) rotBehindAPayment(end func(*testcluster.Node)) (payment client.Command, index uint64) {
+	const memo = "rots on the voter"
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, memo), d.Learners[0])
+	d.Learners[0].Stop()
+	payment = pay(500)
+	index = d.submit(payment, d.Voters[0]).Index
+	for _, n := range d.Voters {
+		end(n)
+	}
+	spoil(d.t, filepath.Join(d.Voters[0].DataDir, "log", "*.seg"), []byte(memo), 0)
+	return payment, index
+}
+
+func TestASurvivorThatMustReplayItsDamageMendsItFromAnother(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	survivors, voters := []*testcluster.Node{d.Voters[0], d.Learners[0]}, d.planVoters("d", "e")
+	payment, index := d.rotBehindAPayment((*testcluster.Node).Stop)
+	d.fence(survivors...)
+	d.mustFound(d.found(voters...))
+	d.hideCarried() // as in the runbook
+	d.begin(survivors, voters...)
+	d.mustKeep(payment, index, 501, survivors...)
+}
+
+func TestFoundDropsNothingUnaskedThatASurvivorHasServed(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	a := d.Voters[0]
+	d.rotBehindAPayment((*testcluster.Node).Kill)
+	d.files = []string{filepath.Join(t.TempDir(), "a.json")}
+	d.MustRun("successor", "fence", d.files[0], "--config", a.Dir, "--mark-dir", a.MarkDir)
+	d.fence(d.Learners[0])
+	d.MustFail(4, d.found(d.planVoters("d", "e")...), "a has served", "--give-up")
+}
+
+func TestFenceMendsAnEntryFromTheArchive(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Args: []string{"--archive", place}})
+	const memo = "rots on the voter"
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, memo))
+	d.sealAPack(place)
+	d.submit(pay(1), d.Voters[0])
+	d.Voters[0].Stop()
+	spoil(t, filepath.Join(d.Voters[0].DataDir, "log", "*.seg"), []byte(memo), 0)
+	d.fence(d.Voters[0])
+	if s := logtest.Must(successor.ReadSurvivor(d.files[0])); s.Unreadable != "" || s.Unseen != "" {
+		t.Error(s.Unreadable, s.Unseen)
+	}
 }

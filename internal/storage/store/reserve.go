@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Retention stops at the newest snapshot. If the log took all the room that pruning frees, the next snapshot would need
@@ -14,6 +15,9 @@ const (
 	reserveSlack = 8 << 20
 	// reserveStep is the most log between two looks.
 	reserveStep = 1 << 20
+	// reservePatience is how long the log waits for one step of pruning. Retention may itself be waiting for more log:
+	// to finish a pack, or to agree on its results.
+	reservePatience = 10 * time.Second
 )
 
 var errReserved = fmt.Errorf("%w, but for the room of the next snapshot", ErrFull)
@@ -25,6 +29,8 @@ type reserve struct {
 	snapshot uint64        // bytes
 	newest   func() uint64 // the index of the last one
 	lookAt   Position
+	first    uint64    // where the log started when the last wait began
+	began    time.Time // that wait
 }
 
 // KeepRoomFor has Ready keep room for a snapshot of so many bytes. newest gives the index of the last one.
@@ -33,6 +39,14 @@ func (s *Store) KeepRoomFor(snapshot int64, newest func() uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.snapshot, r.newest, r.lookAt = uint64(snapshot), newest, 0
+}
+
+// patient says whether the log may wait on for retention to move its start.
+func (r *reserve) patient(first uint64) bool {
+	if r.began.IsZero() || first != r.first {
+		r.first, r.began = first, time.Now()
+	}
+	return time.Since(r.began) < reservePatience
 }
 
 func (s *Store) checkReserve() error {
@@ -48,7 +62,7 @@ func (s *Store) checkReserve() error {
 	space, err := s.options.FS.Space(s.options.Dir)
 	// One snapshot may lie half written while the next is due. On a tiny disk the slack would be most of it.
 	if need := 2*r.snapshot + min(reserveSlack, space.Total/16); err == nil && space.Free < need+uint64(p.end-p.written) {
-		if to, err := s.Surplus(r.newest()); err == nil && to > s.First() {
+		if to, err := s.Surplus(r.newest()); err == nil && to > s.First() && r.patient(s.First()) {
 			r.holding.Store(true)
 			return errReserved
 		}

@@ -114,3 +114,21 @@ func TestTheLogLeavesRoomForASnapshotWhileRetentionCanMakeMore(t *testing.T) {
 		t.Fatalf("after the prune: %v", err)
 	}
 }
+
+func TestTheLogDoesNotWaitForGoodForRetentionThatStandsStill(t *testing.T) {
+	t.Parallel()
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	s := open(t, h.retaining(fsys, h.archived(t)))
+	h.fill(t, s)
+	testkit.Must(t, s.checkpoint())
+	const snapshot = 4 << 10
+	_, used := files(t, fsys, testDir)
+	fsys.SetCapacity(used + snapshot)
+	s.KeepRoomFor(snapshot, s.Size)
+	testkit.WantError(t, s.Ready(), ErrFull)
+	for began := time.Now(); s.Ready() != nil; time.Sleep(100 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal(s.Ready())
+		}
+	}
+}

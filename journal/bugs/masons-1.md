@@ -1,0 +1,13 @@
+# masons-1: the room kept for snapshots stopped the log for good
+
+**Found by** a model tester that tried this round's fixes, on real processes. The fix of [strain-5](strain-5.md) brought it, and no release has it.
+
+**How it showed.** All three voters stood under `disk_full` with 23 MiB free and a healthy archive.
+
+**Cause.** The log waited for retention, which was waiting for more log, to finish a pack.
+
+**Fix.** The log waits at most 10 s for each step of pruning, and then takes the room. A first try, which waited only for snapshots in whole packs, still stood still just past the pack's end.
+
+**Test.** `TestTheLogDoesNotWaitForGoodForRetentionThatStandsStill` fails without the fix.
+
+**Cost.** On a nearly full disk the log can pause for 10 s before each prune. With an archive that takes longer for one step, strain-5 can come back.
