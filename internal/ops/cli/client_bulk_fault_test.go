@@ -164,3 +164,20 @@ func TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost(t *testing.T) {
 	s.want(4, "all its lines are paid", "bulk", path, "--batch", "may")
 	s.wantBalance(2, pairs)
 }
+
+func TestAnIndexFromBeforeASuccessorCoversNoneOfItsOwnPayments(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	ancestor := s.Genesis.ID().String()
+	s.stopCaughtUp(s.Voters[0])
+	s.succeed()
+	past := s.next(s.field("index", "transfer", "1", "2", "5"))
+	bulk := []string{"bulk", s.write("bill", transferLine(1, 2, 5)), "--batch", "may", "--waive-before", past}
+	s.want(2, "--read-in", bulk...)
+	s.want(2, "--read-in", append(bulk, "--read-in", ancestor)...)
+	s.wantBalance(2, 5)
+	if out := s.Run("statement", "2", "--until", past, "--read-in", ancestor); !strings.Contains(out.Stderr, "past what this successor has inherited") {
+		t.Errorf("a statement up to that index: %+v", out)
+	}
+	s.want(0, "1 booked", append(bulk, "--read-in", s.Genesis.ID().String())...)
+}
