@@ -10,4 +10,4 @@
 
 **Test.** `TestACellThatCouldBeReadInTwoWaysIsRefusedByName` fails on e0dc65d7.
 
-**Cost.** A true reference of such a form needs JSON Lines.
+**Cost.** A true reference of such a form needs [quotes](factors-1.md), so a program that quotes every cell gets past the check.

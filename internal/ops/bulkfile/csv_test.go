@@ -284,6 +284,7 @@ func TestStrayQuotesDropNoRow(t *testing.T) {
 		"from,payee,to,memo,amount\n100,bob,101,\"Best buy,500.00\n100,bob,103,screen 27\",700.00\n":              joins,
 		"from,amount,to,memo\n100,500.00,101,\"Best buy\n100,700 EUR,103,screen, 27\"\n":                          joins,
 		"type,hold_reference,memo\nvoid,H-1,\"Best buy\nvoid,H-2,screen 27\"\n":                                   joins,
+		"type,memo,from,to,amount\ntransfer,\"Rent, flat\nJanuary\",100,101,25.00\n":                              "1 lines",
 		"memo,from,to,amount\n\"Acme Ltd\n4, High Street\",100,101,5.00\n":                                        "1 lines",
 		"from,to,memo,amount,reference\n100,101,\"Acme Ltd\nUnits 4, 5, 6\nLeeds\",5.00,417\n100,102,,6.00,418\n": "2 lines",
 	} {
@@ -301,6 +302,12 @@ func TestATotalVouchesOnlyForAmounts(t *testing.T) {
 	} {
 		wantOutcome(t, text, Format{Total: "700"}, want)
 	}
+}
+
+// A batch that an earlier release began with such references must keep them.
+func TestQuotesKeepAReferenceThatLooksChanged(t *testing.T) {
+	wantOutcome(t, "from,to,amount,reference\n100,101,7000,\"417.0\"\n", Format{}, "1 lines")
+	wantOutcome(t, "from,to,amount,reference\n100,101,7000,\"1.23457e+11\"\n", Format{}, "rounded")
 }
 
 func TestAReferenceNeedsNoDate(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -99,6 +98,9 @@ func (d *decoder) decodeRow(r *row) (err error) {
 		r.total = true
 		return nil
 	}
+	if err := d.checkReferences(r); err != nil {
+		return err
+	}
 	if r.fields, err = d.command(r.cells); err != nil {
 		return err
 	}
@@ -165,10 +167,6 @@ func (t *table) cell(cells []string, column string) string {
 	return ""
 }
 
-// altered is what a spreadsheet makes of a reference that it takes for a number, or of a formula that fails.
-// Different references would then look the same, and a paid one new.
-var altered = regexp.MustCompile(`^(\d([.,]\d+)?[Ee]\+\d+|\d+[.,]0+|'\d+|#N/A|#(REF|VALUE|NUM|NULL|DIV/0)!|#NAME\?)$`)
-
 // layout is the field of each column in one type of row, or nil.
 type layout struct {
 	rowType string
@@ -203,8 +201,6 @@ func (d *decoder) command(cells []string) (*tallyv1.LedgerCommand, error) {
 		case cell == "" || column == ignored:
 		case column == "":
 			return nil, fmt.Errorf("%.64q is in a column that has no name", cell)
-		case strings.HasSuffix(column, "reference") && strings.ContainsAny(cell, "+.,'#") && altered.MatchString(cell):
-			return nil, fmt.Errorf("%s: the spreadsheet has rounded or changed it to %s; format the column as text, and enter it again", column, cell)
 		case field == nil && slices.Contains(commonColumns, column):
 		case field == nil:
 			return nil, fmt.Errorf("a row of the type %s has no %s, and this one has %.64q there; if no row needs that column, add --ignore-column %[2]s", rowType, column, cell)

@@ -69,6 +69,10 @@ func (t *table) countRows(cells []string) (rows int) {
 // isLikeRow says that cells have a type, or two numbers where numbers belong, and no word for an account.
 // It asks less than a command does, since a row with a slip in it must not vanish either.
 func (t *table) isLikeRow(cells []string) bool {
+	if slices.Contains([]string{"", "transfer", "leg", "hold"}, strings.ToLower(strings.TrimSpace(t.cell(cells, "type")))) &&
+		slices.ContainsFunc(t.columns[min(len(cells), len(t.columns)):], func(column string) bool { return column == "from" || column == "to" || column == "amount" }) {
+		return false // It ends before its payment does.
+	}
 	numbers := 0
 	for i, cell := range cells[:min(len(cells), len(t.columns))] {
 		switch cell, column := strings.TrimSpace(cell), t.columns[i]; {
