@@ -4,10 +4,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -21,13 +23,39 @@ func isDirty(path string) bool {
 	return unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &pages, 0) == nil && pages.Dirty > 0
 }
 
-func TestSettingsThatWereJustCopiedAreDurableBeforeANodeAnswers(t *testing.T) {
-	t.Parallel()
+func folderOnDisk(t *testing.T) string {
 	onDisk, err := os.MkdirTemp("/var/tmp", "tally") // The test's own folder may be in memory.
 	if err != nil {
 		t.Skip(err)
 	}
 	t.Cleanup(func() { _ = os.RemoveAll(onDisk) })
+	return onDisk
+}
+
+func TestCredentialFilesAreDurableBeforeARunningNodeTakesThem(t *testing.T) {
+	t.Parallel()
+	onDisk, voter := folderOnDisk(t), testcluster.New(t, testcluster.Options{}).Voters[0]
+	paths := []string{filepath.Join(onDisk, config.CredentialFile), filepath.Join(onDisk, pki.CAFile)}
+	send := func(ending string) {
+		for _, path := range paths {
+			text := logtest.Must(os.ReadFile(filepath.Join(voter.Dir, filepath.Base(path))))
+			testkit.Must(t, errors.Join(os.RemoveAll(path), os.WriteFile(path, append(text, ending...), 0o600)))
+		}
+	}
+	send("")
+	credentials := logtest.Must(pki.Load(paths[0], paths[1]))
+	if send("\n"); !slices.ContainsFunc(paths, isDirty) {
+		t.Skip("this kernel or file system does not show what is unwritten")
+	}
+	testkit.Must(t, credentials.Reload())
+	if slices.ContainsFunc(paths, isDirty) {
+		t.Error("a file in force is not on the disk")
+	}
+}
+
+func TestSettingsThatWereJustCopiedAreDurableBeforeANodeAnswers(t *testing.T) {
+	t.Parallel()
+	onDisk := folderOnDisk(t)
 	c := testcluster.New(t, testcluster.Options{Notaries: true})
 	for _, n := range []*testcluster.Node{c.Voters[0], c.Notaries[0]} {
 		var copies []string
