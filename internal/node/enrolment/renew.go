@@ -23,7 +23,10 @@ const maxKeys = 4
 // renewalPatience is how long the renewal of a listed key waits for the log.
 const renewalPatience = 2 * time.Second
 
-// renew certifies a listed key again, or lists the key of a certificate that the root issued.
+// proofPause is how often a renewal looks whether its row can be proved.
+const proofPause = 20 * time.Millisecond
+
+// renew certifies a key again. That of a certificate which the root issued is listed first.
 func (s *Service) renew(ctx context.Context, r enrol.Renewal) ([]byte, error) {
 	issuer, err := s.issuer()
 	if err != nil {
@@ -34,14 +37,13 @@ func (s *Service) renew(ctx context.Context, r enrol.Renewal) ([]byte, error) {
 	if err != nil || !pki.Signed(old, enrol.RenewPurpose, cluster[:], r.Signature) {
 		return nil, denied("the request is not signed by the certificate's key")
 	}
-	row := s.Replica.Facts().Get(verify.FactHolder, old.Subject.CommonName)
-	if !enrol.Lists(row, old) {
-		// Its root may have been retired, or its name revoked, in what this voter has yet to copy.
-		if err := s.current(ctx); err != nil {
-			return nil, err
-		}
-		return s.logRenewal(ctx, issuer, old)
+	if err := s.list(ctx, old); err != nil {
+		return nil, err
 	}
+	if err := s.awaitProof(ctx, old); err != nil {
+		return nil, err
+	}
+	row := s.Replica.Facts().Get(verify.FactHolder, old.Subject.CommonName)
 	patient, cancel := context.WithTimeout(ctx, renewalPatience)
 	defer cancel()
 	certificate, err := s.logRenewal(patient, issuer, old)
@@ -55,6 +57,42 @@ func (s *Service) renew(ctx context.Context, r enrol.Renewal) ([]byte, error) {
 	}
 	s.unlogged.Store(string(pki.Fingerprint(made)), made)
 	return made.Raw, nil
+}
+
+// list logs a key in its holder's row, unless it is there. That does not yet count the holder as renewed.
+func (s *Service) list(ctx context.Context, old *x509.Certificate) error {
+	name := old.Subject.CommonName
+	if enrol.Lists(s.Replica.Facts().Get(verify.FactHolder, name), old) {
+		return nil
+	}
+	// Its root may have been retired, or its name revoked, in what this voter has yet to copy.
+	if err := s.current(ctx); err != nil {
+		return err
+	}
+	return s.change(ctx, name, func(facts *state.Facts) ([]verify.Change, error) {
+		row := facts.Get(verify.FactHolder, name)
+		holder, _, err := s.standing(row, old)
+		if err != nil || enrol.Lists(row, old) {
+			return nil, err
+		}
+		return []verify.Change{row.Set(holder.Encode())}, nil
+	})
+}
+
+// awaitProof keeps a holder on the root's certificate, while that works, until its row can be proved. Whoever lacks
+// the row takes a voter's certificate only with that proof, which takes votes, and those may need the holder.
+func (s *Service) awaitProof(ctx context.Context, old *x509.Certificate) error {
+	if pki.Generation(old) > 0 || s.credentials.Trust().Check(old) != nil {
+		return nil //nolint:nilerr // Its holder has nothing to lose.
+	}
+	for {
+		if proof, err := s.Replica.ProveFact(verify.FactHolder, old.Subject.CommonName); err == nil && enrol.Lists(proof.Fact, old) {
+			return nil
+		}
+		if !wait.Sleep(ctx, proofPause) {
+			return errors.New("the key is logged, and not yet proved; ask again in a moment")
+		}
+	}
 }
 
 func (s *Service) logRenewal(ctx context.Context, issuer pki.Issuer, old *x509.Certificate) (certificate []byte, _ error) {

@@ -1,14 +1,10 @@
 package enrolment_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"testing"
 
 	"tally/internal/net/enrol"
-	"tally/internal/net/frame"
-	"tally/internal/net/transport"
-	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -37,11 +33,8 @@ func TestAStrangerIsSentOnlyTheMembershipsThatItLacks(t *testing.T) {
 		if _, got, err := enrol.AskHistory(c.Context(), nil, address, known); err != nil || got.Membership() != all.Membership() {
 			t.Fatalf("with %d handovers known: %v", have, err)
 		}
-		conn := logtest.Must(transport.DialJoin(c.Context(), nil, address))
-		testkit.Must(t, frame.Write(conn, logtest.Must(json.Marshal(enrol.Request{Cluster: c.Genesis.ID(), KnownEpoch: uint64(known.Membership().Epoch)}))))
-		var response enrol.Response
-		testkit.Must(t, json.Unmarshal(logtest.Must(frame.Read(conn, nil, 1<<20)), &response))
-		if _ = conn.Close(); len(response.Handovers) != len(handovers)-have {
+		response := c.askAsStranger(address, enrol.Request{KnownEpoch: uint64(known.Membership().Epoch)})
+		if len(response.Handovers) != len(handovers)-have {
 			t.Errorf("with %d of %d handovers known, %d came", have, len(handovers), len(response.Handovers))
 		}
 	}
