@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"path/filepath"
 
 	"tally/internal/net/pki"
 	"tally/internal/node/enrolment"
@@ -10,6 +11,11 @@ import (
 // recallTrust puts back in force what earlier runs had learned, before the node talks to anybody.
 func (n *node) recallTrust() error {
 	n.Keeper.Borrowed, n.Keeper.Seeds = false, n.Settings.Peers
+	notes := []string{pki.VotersPath(n.Credentials)} // That one outlives the loss of the data folder.
+	if n.Role == pki.Notary {
+		notes = append(notes, filepath.Join(n.Settings.Data, "voters")) // Other nodes have a log there.
+	}
+	n.Keeper.RecallVoters(notes...)
 	err := n.Credentials.KeepIn(n.Settings.Data)
 	if errors.Is(err, pki.ErrKeptDamaged) {
 		// The log and ca.pem still hold what it said, unless ca.pem has gone back as well.

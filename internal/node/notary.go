@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -25,7 +22,6 @@ import (
 	"tally/internal/notary"
 	"tally/internal/notary/registry"
 	"tally/internal/notary/remote"
-	"tally/internal/storage/disk"
 	"tally/verify"
 )
 
@@ -46,7 +42,6 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	if err := n.recallTrust(); err != nil {
 		return err
 	}
-	n.Keeper.Seeds = slices.Concat(n.notedVoters(), n.Keeper.Seeds)
 	server := &remote.Server{Registry: records}
 	server.Refuse(errStarting)
 	n.transport.Handle(transport.Notary, server.Serve)
@@ -82,22 +77,12 @@ func (n *node) followTrust(ctx context.Context, server *remote.Server) error {
 		server.Refuse(n.Credentials.Status().Revoked)
 		n.checkEdge(refusals)
 		asking, cancel := context.WithTimeout(ctx, patience)
-		err := n.Keeper.Refresh(asking) // tally status shows a notary whose trust is old, or whose certificate nears its end.
+		_ = n.Keeper.Refresh(asking) // tally status shows a notary whose trust is old, or whose certificate nears its end.
 		cancel()
 		server.Refuse(n.Credentials.Status().Revoked)
-		if voters := n.Keeper.Voters(); err == nil && !slices.Equal(voters, n.notedVoters()) {
-			_ = disk.WriteFile(n.FS, filepath.Join(n.Settings.Data, votersFile), []byte(strings.Join(voters, "\n"))) // The next round tries again.
-		}
+		n.Keeper.NoteVoters()
 	}
 	return n.Credentials.Keep()
-}
-
-// votersFile lets a notary find the cluster after every voter that its settings name has gone. Nothing vouches for it.
-const votersFile = "voters"
-
-func (n *node) notedVoters() []string {
-	noted, _ := disk.ReadFile(n.FS, filepath.Join(n.Settings.Data, votersFile)) // The settings then have to do.
-	return strings.Fields(string(noted))
 }
 
 func (n *node) notaryRoutes(server *remote.Server) http.Handler {

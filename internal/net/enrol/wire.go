@@ -31,6 +31,8 @@ type Request struct {
 	Genesis bool `json:"genesis,omitempty"`
 	// Have is the digest of the logged trust that the caller has. If it is the node's too, no proofs come.
 	Have string `json:"have,omitempty"`
+	// HaveEpoch asks for the handovers even if no proofs come, provided that the node knows a later epoch.
+	HaveEpoch *uint64 `json:"have_epoch,omitempty"`
 	// KnownEpoch is the newest that the caller has verified. Only later handovers come, unless the node is of an earlier release.
 	KnownEpoch uint64 `json:"known_epoch,omitempty"`
 	// Listing asks for the row of a holder too, which comes only if it lists the fingerprint.
@@ -142,14 +144,22 @@ func exchange(ctx context.Context, dial transport.DialFunc, address string, requ
 	return nil
 }
 
-// hedgeDelay is how long a node may take before the next is asked too.
-const hedgeDelay = time.Second
+// hedgeDelay is how long a node may take before the next is asked too. It is shorter where silent hosts would
+// otherwise use up the time before the last address has had its turn.
+func hedgeDelay(ctx context.Context, addresses int) time.Duration {
+	const shortest, longest = 250 * time.Millisecond, time.Second
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		return longest
+	}
+	return min(max(time.Until(deadline)/time.Duration(addresses+1), shortest), longest)
+}
 
 // firstOf asks the nodes in turn, each when the one before has failed or is slow, until one succeeds.
 // One node's refusal does not end it, since that node may be behind, or lie.
 func firstOf[T any](ctx context.Context, addresses []string, ask func(context.Context, string) (T, error)) (T, error) {
 	succeeded := func(err error) bool { return err == nil }
-	return wait.Hedge(ctx, len(addresses), hedgeDelay, succeeded, func(ctx context.Context, i int) (T, error) {
+	return wait.Hedge(ctx, len(addresses), hedgeDelay(ctx, len(addresses)), succeeded, func(ctx context.Context, i int) (T, error) {
 		return ask(ctx, addresses[i])
 	})
 }

@@ -177,6 +177,9 @@ func AskedWithin(c *Credentials, d time.Duration) bool {
 // NoteAsked records that the log has been asked. In a folder that is read-only, each process asks for itself.
 func NoteAsked(c *Credentials) { _ = os.WriteFile(c.askedPath(), nil, 0o600) }
 
+// VotersPath is where a node notes the voters' addresses, beside what else it has learned.
+func VotersPath(c *Credentials) string { return filepath.Join(filepath.Dir(c.caPath), "trust.voters") }
+
 // Certificate returns the holder's own.
 func (c *Credentials) Certificate() *x509.Certificate { return c.own().Leaf }
 

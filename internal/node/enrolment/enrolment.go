@@ -51,6 +51,7 @@ func New(config Config) *Service {
 	s := &Service{Config: config, credentials: config.Keeper.Credentials}
 	s.credentials.SetListing(s.lists)
 	s.learn(s.Replica.Facts())
+	s.followVoters()
 	return s
 }
 
@@ -83,6 +84,7 @@ func (s *Service) Run(ctx context.Context) error {
 	renewing.Go(func() { keepRenewed(ctx, s.due, s.renewOwn) })
 	renewing.Go(func() { s.keepAheadOfTheLog(ctx) })
 	renewing.Go(func() { s.keepLoggingRenewals(ctx) })
+	renewing.Go(func() { s.keepNotingVoters(ctx) })
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
 		s.learn(facts)
 	}
@@ -118,8 +120,19 @@ func keepRenewed(ctx context.Context, due func() bool, renew func(ctx context.Co
 	}
 }
 
+func (s *Service) followVoters() { s.Keeper.Follow(s.Replica.Trust().History().Membership()) }
+
+// keepNotingVoters does so once more when the node stops.
+func (s *Service) keepNotingVoters(ctx context.Context) {
+	for running := true; running; {
+		running = wait.Sleep(ctx, pki.ReloadInterval)
+		s.followVoters()
+		s.Keeper.NoteVoters()
+	}
+}
+
 func (s *Service) due() bool {
-	s.Keeper.Follow(s.Replica.Trust().History().Membership())
+	s.followVoters()
 	return s.Keeper.Due()
 }
 

@@ -63,6 +63,7 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 		response.Epoch = new(s.Hear(*request.Testimony))
 		return response, nil
 	case request.Have == s.credentials.Logged().Digest() && s.Replica.Status().NotReady == "":
+		response.Handovers = s.newsSince(request.HaveEpoch)
 		return response, nil
 	case request.Renew != nil:
 		response.Certificate, err = s.renew(ctx, *request.Renew)
@@ -76,12 +77,23 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 		response.Genesis = &genesis
 	}
 	err = s.proveTrust(&response, request.Listing)
+	if len(response.Proofs) == 0 {
+		response.Handovers = s.newsSince(request.HaveEpoch)
+	}
 	if later := slices.IndexFunc(response.Handovers, func(h verify.Handover) bool { return uint64(h.Membership.Epoch) > request.KnownEpoch }); later >= 0 {
 		response.Handovers = response.Handovers[later:]
 	} else {
 		response.Handovers = nil
 	}
 	return response, err
+}
+
+// newsSince returns all the handovers if a caller that follows them lacks one. A move changes no trust, so no proof would bring it.
+func (s *Service) newsSince(epoch *uint64) []verify.Handover {
+	if history := s.Replica.Trust().History(); epoch != nil && uint64(history.Membership().Epoch) > *epoch {
+		return history.Handovers()
+	}
+	return nil
 }
 
 // proveTrust adds the rows of trust, and a holder's if it lists the key, as the newest agreed state has them.

@@ -149,13 +149,17 @@ func TestTheAdviceToAnExpiredVoterBringsItBack(t *testing.T) {
 // moveAll gives each voter an address on another host, one at a time.
 func (c cluster) moveAll() {
 	for _, n := range c.Voters {
-		_, port, _ := net.SplitHostPort(n.Address)
-		n.Stop()
-		n.Address = net.JoinHostPort(testcluster.Loopback(), port)
-		editJSON(c.t, filepath.Join(n.Dir, config.NodeFile), func(settings *config.Node) { settings.Address = n.Address })
-		n.Start()
-		c.MustRun("move", n.Name+"="+n.Address, "--timeout", "2m")
+		c.move(n)
 	}
+}
+
+func (c cluster) move(n *testcluster.Node) {
+	_, port, _ := net.SplitHostPort(n.Address)
+	n.Stop()
+	n.Address = net.JoinHostPort(testcluster.Loopback(), port)
+	editJSON(c.t, filepath.Join(n.Dir, config.NodeFile), func(settings *config.Node) { settings.Address = n.Address })
+	n.Start()
+	c.MustRun("move", n.Name+"="+n.Address, "--timeout", "2m")
 }
 
 func namesHost(folder string, n *testcluster.Node) error {
