@@ -5,9 +5,10 @@ const (
 	unnotedWidth = 16
 
 	// Version 4 noted no post and no open. A ledger that had accounts under it has one row with the entry that
-	// began version 5, and the number of names by then.
+	// began version 5, and the numbers of names and of rows for holds by then.
 	partlyNotedWidth   = 16
 	partlyNotedNamesAt = 8
+	partlyNotedHoldsAt = 12
 )
 
 // beginNotes is part of the switch to version 4.
@@ -32,6 +33,7 @@ func (b *book) leaveVersion4() {
 		_, r := b.partlyNoted.Append()
 		row(r).setU64(0, b.step.Index)
 		row(r).setU32(partlyNotedNamesAt, uint32(b.names.Len()))
+		row(r).setU32(partlyNotedHoldsAt, uint32(b.holds.Len())) // A table never shrinks.
 	}
 }
 
@@ -50,7 +52,7 @@ func (b *book) partlyNotedUntil(owner string) uint64 {
 	}
 	// Only a hold from before version 4 can lack a reference.
 	mayHaveHeld := b.notesBegan() != 0 || n.blockCount()+len(n.queues[queueUndated]) > 0 || own.i64(nameFloorAt) != 0
-	if mayHaveHeld || own.u32(nameCountsAt+4*int(boundAccounts)) > 0 {
+	if mayHaveHeld && r.u32(partlyNotedHoldsAt) > 0 || own.u32(nameCountsAt+4*int(boundAccounts)) > 0 {
 		return r.u64(0)
 	}
 	return 0

@@ -60,6 +60,7 @@ type clerk struct {
 	forgetful bool // the ledger has little room for payments by hand
 	unnoted   bool // it paid bills under an earlier version
 	upgrading bool // the story begins under version 4, which knows no post, no other date and no like name
+	deceived  bool // answers are false even where the ledger cannot check them, which is a known bug
 	prologue  int  // the events that no successor loses
 
 	file      []bill
@@ -164,9 +165,8 @@ func (f *faulty) Query(ctx context.Context, query []byte, fresh client.Freshness
 // send makes one run, and checks whatever it calls paid.
 func (c *clerk) send(name string, file []bill) {
 	j := c.job(name, rowsOf(file))
-	// Which payments lack notes is taken on two voters' word. All else the ledger checks, whatever the sender is told.
 	checked := !c.unnoted && (!c.forgetful || c.terms.Version == 4)
-	way := &faulty{clerk: c, lies: !c.monthly && checked && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
+	way := &faulty{clerk: c, lies: !c.monthly && (checked || c.deceived) && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
 	j.Cluster, j.Again = way, c.monthly && mistyped(name, batch)
 	if c.monthly && !j.Again {
 		j.Repeats = "january"
@@ -365,10 +365,12 @@ func (w *world) newMonth() {
 	clear(w.paid)
 }
 
-func tell(t *testing.T, seed uint64) {
+// tell plays a story, and gives the accounts that were not paid what they are owed.
+func tell(t *testing.T, seed uint64, deceived bool) (wrong []string) {
 	version := [...]uint64{newest, newest, 3, 4, 4}[seed%5]
 	c := &clerk{world: newWorld(t, version), Rand: rand.New(rand.NewPCG(seed, 0)), owed: map[uint64]int{}, edited: map[uint64]bool{}, elsewhere: map[uint64]bool{}}
 	c.upgrading, c.unnoted = seed%5 == 4, seed%5 == 2 || seed%5 == 3
+	c.deceived = deceived
 	for range 6 {
 		c.addBill()
 	}
@@ -395,9 +397,10 @@ func tell(t *testing.T, seed uint64) {
 	c.finish()
 	for payee, owed := range c.owed {
 		if paid := c.paid[payee]; len(paid) != owed {
-			t.Errorf("account %d is owed %d bills, and was paid %+v", payee, owed, paid)
+			wrong = append(wrong, fmt.Sprintf("account %d is owed %d bills, and was paid %+v", payee, owed, paid))
 		}
 	}
+	return wrong
 }
 
 func TestACarelessClerkPaysEachBillOnce(t *testing.T) {
@@ -409,7 +412,9 @@ func TestACarelessClerkPaysEachBillOnce(t *testing.T) {
 					t.Logf("replay it with -story %d -stories 1", seed)
 				}
 			}()
-			tell(t, seed)
+			for _, wrong := range tell(t, seed, false) {
+				t.Error(wrong)
+			}
 		}); t.Failed() {
 			return
 		}

@@ -51,8 +51,13 @@ func (j *Job) checkEarlierReleases(ctx context.Context, state standing) error {
 // checkInterrupted refuses a file that an earlier release left half paid, unless that is waived by its index or a batch has sent the file since.
 func (j *Job) checkInterrupted(ctx context.Context, state standing) error {
 	row, err := j.attemptRow(ctx, "", 0)
-	if err != nil || row.Done == 0 || row.Done >= row.Lines || row.Began < j.WaiveBefore || state.Twin != 0 {
+	if err != nil || row.Done == 0 || row.Began < j.WaiveBefore || state.Twin != 0 {
 		return err
+	}
+	if row.Done >= row.Lines {
+		if refused, _, err := j.stillRefused(ctx, "", row); err != nil || refused == 0 {
+			return err
+		}
 	}
 	rest, err := j.describeRest(ctx, "")
 	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --waive-before %d", j.File.Name, ErrSentBefore, rest, row.Began+1))
@@ -105,6 +110,18 @@ func (j *Job) attemptRow(ctx context.Context, batch string, attempt uint32) (led
 	return askFor[ledger.FileProgress](ctx, j, ledger.FileQuery(key))
 }
 
+// stillRefused gives the most lines that a first attempt and its retries have left refused, and the entry of the last.
+func (j *Job) stillRefused(ctx context.Context, batch string, row ledger.FileProgress) (lines uint32, last uint64, _ error) {
+	for attempt := uint32(1); row.Refused > 0; attempt++ {
+		retry, err := j.attemptRow(ctx, batch, attempt)
+		if err != nil || retry.Round == 0 || retry.Done < retry.Lines {
+			return row.Refused - min(row.Refused, retry.Booked+retry.Repeated), row.Refusal, err
+		}
+		row = retry
+	}
+	return 0, 0, nil
+}
+
 // describeRest says what is left of this file, by its rows. Version 4 takes no more lines for those, so their counts are final.
 func (j *Job) describeRest(ctx context.Context, batch string) (string, error) {
 	const advice = "Put any that are still owed in a new file, under a new --batch name."
@@ -116,12 +133,8 @@ func (j *Job) describeRest(ctx context.Context, batch string) (string, error) {
 		return fmt.Sprintf("That run was interrupted: it never sent the lines from line %d on, and %d before them were refused. %s",
 			j.File.Line(int(row.Done)).Row, row.Refused, advice), nil
 	}
-	for attempt := uint32(1); row.Refused > 0; attempt++ {
-		retry, err := j.attemptRow(ctx, batch, attempt)
-		if err != nil || retry.Round == 0 || retry.Done < retry.Lines {
-			return fmt.Sprintf("Up to %d of its lines are still refused, the last in entry %d. %s", row.Refused-min(row.Refused, retry.Booked+retry.Repeated), row.Refusal, advice), err
-		}
-		row = retry
+	if refused, last, err := j.stillRefused(ctx, batch, row); err != nil || refused > 0 {
+		return fmt.Sprintf("Up to %d of its lines are still refused, the last in entry %d. %s", refused, last, advice), err
 	}
 	if batch == "" { // The rows of a named run cannot be found without its name.
 		if named, err := askFor[bool](ctx, j, ledger.BoundFileQuery(ledger.Digest(j.commands[:]))); err != nil || named {

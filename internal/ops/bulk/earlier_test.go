@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/client"
 	"tally/ledger"
@@ -107,4 +109,33 @@ func TestAgainDoesNotCoverAFileThatAnEarlierReleaseLeftHalfPaid(t *testing.T) {
 	w.wantPaid(2, 8)
 	w.want(followAdvice(t, j), "ok, 2 booked")
 	w.want(again(w.job("june", "1,2,8 1,3,8")), "ok, 2 booked")
+}
+
+func TestAgainDoesNotCoverAFileOfWhichAnEarlierReleaseRefusedALine(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	j := again(w.job("may", "1,2,8 1,900,8"))
+	commands := earlierDigest(j.File)
+	file := ledger.Digest(commands[:])
+	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2})
+	for i, line := range []ledger.Command{pay(1, 2, 8), pay(1, 900, 8)} {
+		w.apply(ledger.FileLine{File: file, Round: 1, After: uint32(i), Number: uint32(i + 1), Contents: ledger.ContentsOf(line), Command: line}.Encode())
+	}
+	w.begin(newest, nil)
+	w.want(j, "Up to 1 of its lines are still refused", "add --waive-before")
+	w.wantPaid(2, 8)
+}
+
+func TestAPostDoesNotRepeatItsOwnHoldFromAnEarlierRelease(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	post := func(to uint64) *Job {
+		held, _ := w.apply(ledger.Hold{From: 1, To: to, Amount: 25, Timeout: time.Hour}.Encode())
+		return w.jobOf(fmt.Sprint("posts-", to), fmt.Sprintf("type;hold;amount\npost;%d;25\n", held.Index))
+	}
+	w.must(pay(1, 3, 25))
+	owed, paid := post(2), post(3)
+	w.begin(newest, nil)
+	w.want(owed, "ok, 1 booked")
+	w.want(paid, "1 of its unpaid lines")
 }

@@ -37,15 +37,15 @@ func partsOf(command ledger.Command) (parts []ledger.Command) {
 	return parts
 }
 
-// findEquals gives for each line the newest entry that booked an equal payment outside the batch, or zero.
-func (j *Job) findEquals(ctx context.Context, places []uint32) ([]uint64, error) {
+// findEquals gives for each line the newest entry that booked an equal payment outside a batch, or zero.
+func (j *Job) findEquals(ctx context.Context, batch string, places []uint32) ([]uint64, error) {
 	var mu sync.Mutex
 	entries := make([]uint64, len(places))
 	asking, ctx := errgroup.WithContext(ctx)
 	asking.SetLimit(overlapQueries)
 	ask := func(parts []ledger.Command, lines []int) {
 		asking.Go(func() error {
-			found, err := j.askEquals(ctx, parts)
+			found, err := j.askEquals(ctx, batch, parts)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, entry := range found {
@@ -73,9 +73,9 @@ func (j *Job) findEquals(ctx context.Context, places []uint32) ([]uint64, error)
 	return entries, cmp.Or(asking.Wait(), stopped)
 }
 
-func (j *Job) askEquals(ctx context.Context, commands []ledger.Command) (entries []uint64, _ error) {
+func (j *Job) askEquals(ctx context.Context, batch string, commands []ledger.Command) (entries []uint64, _ error) {
 	for len(entries) < len(commands) {
-		query, taken := ledger.OverlapQuery(j.Batch, commands[len(entries):])
+		query, taken := ledger.OverlapQuery(batch, commands[len(entries):])
 		answer, err := j.ask(ctx, query)
 		if err != nil {
 			return nil, err

@@ -17,6 +17,9 @@ type comparison struct {
 	before, after standing
 	began         uint64 // the batch, or now
 	since, until  uint64 // the stretch that is looked for in histories
+
+	repeatedLines []ledger.BookedLine
+	excused       uint64 // the index that waives those of them which equal a line
 }
 
 func (c *comparison) stops(entry uint64) bool { return entry != 0 && entry >= c.below }
@@ -38,9 +41,6 @@ func (j *Job) checkOverlaps(ctx context.Context, state standing, left []uint32) 
 	if err != nil {
 		return 0, err
 	}
-	if waived, err = j.excuseRepeats(ctx, c.waiver, entries, state.index); err != nil {
-		return 0, err
-	}
 	if err := j.checkSuspects(ctx, c.waiver, state.Twin, left, entries); err != nil {
 		return 0, err
 	}
@@ -50,12 +50,15 @@ func (j *Job) checkOverlaps(ctx context.Context, state standing, left []uint32) 
 	if state.marked {
 		j.compared = max(state.index, c.until)
 	}
-	return waived, nil
+	return max(c.below, c.excused), nil
 }
 
 // findAll gives for each line the newest entry that made an equal payment, or zero, and lists the lines for which it cannot tell.
 func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint64, error) {
-	entries, err := j.findEquals(ctx, left)
+	entries, err := j.findEquals(ctx, j.Batch, left)
+	if err == nil {
+		err = j.excuseRepeats(ctx, c, left, entries)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
 	}
@@ -64,14 +67,14 @@ func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint
 	} else if c.after.marked != c.before.marked {
 		return nil, errMoved
 	}
-	c.since, c.until = max(c.below, j.CheckedBefore, j.compared), c.after.Unnoted+1
+	c.since, c.until = max(c.searchFrom(), j.CheckedBefore, j.compared), c.after.Unnoted+1
 	if j.sameFile(c.before) {
 		c.since = max(c.since, c.before.Compared)
 	}
 	if c.after.Unnoted == 0 {
 		return entries, nil
 	}
-	uncompared, err := j.findUnnoted(ctx, c.after, left, entries, c.since, c.until)
+	uncompared, err := j.findUnnoted(ctx, c, left, entries)
 	if err != nil {
 		return nil, fmt.Errorf("compare %s with the accounts' histories: %w", j.File.Name, err)
 	}
@@ -122,7 +125,7 @@ func (j *Job) describeUncompared(c *comparison) string {
 // advise gives the flags that waive what a message has listed.
 func (j *Job) advise(c *comparison, newest uint64) string {
 	var flags []string
-	covered := c.below
+	covered := c.searchFrom()
 	switch {
 	case newest == 0:
 	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,17 +40,60 @@ func (j *Job) takenOver() error {
 	return fmt.Errorf("the batch %s %w, and %s. If this file is the right one, run the same command again", j.Batch, ErrTakenOver, j.nothingSent())
 }
 
-// halt ends a run of another file at once. That may be paying lines which this file corrects.
+// halt ends a run of another file at once. That may be paying lines which this file corrects. It gives nil if the state still holds.
 func (j *Job) halt(ctx context.Context, state standing) error {
-	var command ledger.Command = ledger.BeginRun{Batch: j.Batch, File: j.digest, Asked: j.asked}
-	if !state.marked {
-		command = ledger.CloseBatch{Batch: j.Batch}
+	if state.marked {
+		return cmp.Or(j.endRun(ctx, state, ledger.BeginRun{Batch: j.Batch, File: j.digest, Asked: j.asked}), errMoved)
 	}
+	// Under version 4 only a close ends a run that moves. One that stands still is displaced when this file's run begins.
+	if moves, err := j.moves(ctx, state); err != nil || !moves {
+		return err
+	}
+	if err := j.endRun(ctx, state, ledger.CloseBatch{Batch: j.Batch}); err != nil {
+		return err
+	}
+	return cmp.Or(j.reopen(ctx), errMoved)
+}
+
+func (j *Job) endRun(ctx context.Context, state standing, command ledger.Command) error {
 	if _, err := j.save(ctx, command); err != nil {
 		return err
 	}
 	j.seen, j.halted = &ledger.BatchState{File: state.File}, true
-	return errMoved
+	return nil
+}
+
+// noFile is the digest of a run that only keeps the batch open. Every earlier sender takes it for another file, and stops.
+func (j *Job) noFile() ledger.Digest { return ledger.LineName(ledger.Note(j.Batch)) }
+
+// moves watches a run for a twentieth of the patience, or until it takes a turn.
+func (j *Job) moves(ctx context.Context, before standing) (bool, error) {
+	for pause := j.Patience / 1280; before.File != j.noFile() && pause <= j.Patience/40; pause = max(2*pause, 1) {
+		if !wait.Sleep(ctx, pause) {
+			return false, ctx.Err()
+		}
+		if state, err := j.look(ctx); err != nil || state.Run != before.Run {
+			return false, cmp.Or(err, errMoved)
+		} else if state.Done != before.Done {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// reopen undoes this job's close, so that the batch is listed as unfinished even if the job sends nothing.
+func (j *Job) reopen(ctx context.Context) error {
+	state, err := j.look(ctx)
+	unpaid := state.Lines - state.Done + state.Refused
+	if err != nil || state.Run != 0 || unpaid == 0 {
+		return err
+	}
+	run := ledger.BeginRun{Batch: j.Batch, Run: rand.Uint64() | 1, Paid: state.Paid, File: j.noFile(), Lines: unpaid} //nolint:gosec // no secret
+	code, err := j.save(ctx, run)
+	if j.leftClosed = err != nil || code != ledger.OK; !j.leftClosed {
+		j.seen = &ledger.BatchState{Run: run.Run, File: run.File}
+	}
+	return err
 }
 
 // awaitRival returns once no other sender of these lines is moving. Two that took the batch from each other at once would only waste entries.

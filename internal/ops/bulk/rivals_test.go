@@ -74,3 +74,30 @@ func TestAStopOrCorrectionWinsOverARunThatIsAboutToBegin(t *testing.T) {
 		w.want(w.job("may", "1,2,1 1,2,2"), "ok, 2 booked")
 	}
 }
+
+func TestARefusedFileLeavesAnInterruptedBatchOpen(t *testing.T) {
+	amongRivals(t, func(w *world, _ func(string)) {
+		w.interrupt(w.job("may", "1,3,5 "+long), 9)
+		w.refuseAndFinish()
+	})
+}
+
+func TestARefusedFileStopsTheSendersAndLeavesTheirBatchOpen(t *testing.T) {
+	amongRivals(t, func(w *world, start func(string)) {
+		start("1,3,5 " + long)
+		start("1,3,5 " + long)
+		w.refuseAndFinish()
+	})
+}
+
+// refuseAndFinish sends a file whose paid first line has changed, and much later the right one.
+func (w *world) refuseAndFinish() {
+	j := w.job("may", "1,3,6 "+long)
+	w.want(j, ErrChanged.Error())
+	time.Sleep(time.Hour)
+	if open, err := j.listBatches(w.t.Context(), ledger.OpenBatchesQuery(0)); len(open) != 1 {
+		w.t.Errorf("under version %d the open batches are %v, %v", w.terms.Version, open, err)
+	}
+	w.want(w.job("may", "1,3,5 "+long), "ok, 101 booked")
+	w.wantPaid(2, 100)
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,11 +22,11 @@ import (
 // unnoted is the owner's payments, outside the batch, that were found in a stretch of the log and that a line makes too.
 type unnoted struct {
 	*Job
-	since, until uint64
-	own          []ledger.BookedLine
-	holds        map[ledger.HoldID]route // that the lines post
-	amounts      map[int64]bool          // of the lines
-	numbers      map[string]bool         // their references, as in sightings
+	*comparison
+	own     []ledger.BookedLine
+	holds   map[ledger.HoldID]route // that the lines post
+	amounts map[int64]bool          // of the lines
+	numbers map[string]bool         // their references, as in sightings
 
 	mu    sync.Mutex
 	found map[payment]*sightings // It has a key for each payment of the lines.
@@ -55,13 +56,13 @@ type sighting struct {
 
 // findUnnoted raises each line's entry to that of an equal payment from since up to, and without, until.
 // It gives the other lines that it could not compare with all of those.
-func (j *Job) findUnnoted(ctx context.Context, state standing, places []uint32, entries []uint64, since, until uint64) (uncompared []Uncompared, err error) {
-	if since >= until {
+func (j *Job) findUnnoted(ctx context.Context, c *comparison, places []uint32, entries []uint64) (uncompared []Uncompared, err error) {
+	if c.since >= c.until {
 		return nil, nil
 	}
-	u := &unnoted{Job: j, since: since, until: until, amounts: map[int64]bool{}, numbers: map[string]bool{"": true}, found: map[payment]*sightings{}}
-	if until > state.Began {
-		if u.own, err = j.listBooked(ctx, j.Batch, state.BatchState); err != nil {
+	u := &unnoted{Job: j, comparison: c, amounts: map[int64]bool{}, numbers: map[string]bool{"": true}, found: map[payment]*sightings{}}
+	if c.until > c.after.Began {
+		if u.own, err = j.listBooked(ctx, j.Batch, c.after.BatchState); err != nil {
 			return nil, err
 		}
 	}
@@ -88,13 +89,22 @@ func (j *Job) findUnnoted(ctx context.Context, state standing, places []uint32, 
 		var why string
 		for _, t := range due.payments {
 			p := paymentOf(t)
-			entries[i], why = max(entries[i], u.found[p].equal(due)), cmp.Or(why, read.lack(p.route))
+			if entries[i] = max(entries[i], u.found[p].equal(due)); !u.notesSuffice(due, read.get(p.to)) {
+				why = cmp.Or(why, read.lack(p.route))
+			}
 		}
-		if line := j.line(place); why != "" && entries[i] < max(since, 1) {
+		if line := j.line(place); why != "" && entries[i] < max(c.since, 1) {
 			uncompared = append(uncompared, Uncompared{line.Row, why, ledger.Describe(line.Command())})
 		}
 	}
 	return uncompared, nil
+}
+
+// notesSuffice says that a line cannot repeat what the ledger lacks, since that is only the posts and opens of version 4.
+// Such a post had its hold's reference, which tells it from a line with another, unless that is a number and may be respelt.
+// Such an open credited an account that the sender may read.
+func (u *unnoted) notesSuffice(line due, credited *history) bool {
+	return u.after.Forgotten == 0 && strings.Trim(line.Text, "0123456789") != "" && credited.failure == denied
 }
 
 // ownHold leaves out the placer, since only that may post a hold.
@@ -180,7 +190,10 @@ func (u *unnoted) note(h *history, m client.Movement) {
 			}
 		}
 	}
-	if m.Index < u.since || m.Index >= u.until || lists(u.own, m.Index) {
+	if m.Index < u.since || m.Index >= u.until || lists(u.own, m.Index) || u.isRepeated(m) {
+		return
+	}
+	if _, posted := u.holds[ledger.HoldID{Index: m.Index}]; held && posted { // A post does not repeat its hold.
 		return
 	}
 	switch c := plain.(type) {
@@ -196,6 +209,16 @@ func (u *unnoted) note(h *history, m client.Movement) {
 	for _, t := range ledger.PaymentsOf(plain) {
 		u.see(t, sighting{reference, m.Index, held})
 	}
+}
+
+// isRepeated says that a movement is a line of the batch that Repeats names. Once its list is forgotten, only its last run is known.
+func (u *unnoted) isRepeated(m client.Movement) bool {
+	if listed := lists(u.repeatedLines, m.Index); listed || u.repeated.Unlisted == 0 {
+		return listed
+	}
+	command, _ := ledger.ParseCommand(m.Entry.Command)
+	line, is := command.(ledger.RunLine)
+	return is && line.Run == u.repeated.Run
 }
 
 func (u *unnoted) see(t ledger.Transfer, seen sighting) {

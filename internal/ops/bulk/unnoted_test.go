@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/ledger"
+	"tally/machine"
 )
 
 func TestAPaymentByHandFromBeforeTheUpgradeStopsAnEqualLine(t *testing.T) {
@@ -240,5 +241,27 @@ func TestASearchSkipsThePaymentsThatAreNoted(t *testing.T) {
 	w.flood(20_000)
 	if w.want(through(payerOnly{w, 0}, w.job("may", "1,2,7")), "1 of its unpaid"); w.read > 20_000 {
 		t.Errorf("it read %d bytes", w.read)
+	}
+}
+
+func TestAnUpgradeStopsOnlyTheLinesOfACollectorThatMayRepeatAPost(t *testing.T) {
+	t.Parallel()
+	for _, held := range []bool{false, true} {
+		w := emptyWorld(t)
+		w.ledger = ledger.New("bank")
+		w.begin(4, nil)
+		for _, c := range []ledger.Command{ledger.Open{Account: 2, Issuing: true}, ledger.Open{Account: 3}, ledger.Mandate{Account: 2, Name: user, Limit: 1000}} {
+			w.ledger.Execute(&machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}, "bank", c.Encode())
+			w.log = append(w.log, nil)
+		}
+		w.must(referenced("INV-1", pay(2, 3, 5)))
+		doubtful := "ok, 2 booked"
+		if held {
+			w.must(referenced("0417", ledger.Hold{From: 2, To: 3, Amount: 20, Timeout: time.Hour}), ledger.Post{Hold: ledger.HoldID{Reference: "0417"}, Amount: 7})
+			doubtful = "2 unpaid lines could not be compared"
+		}
+		w.begin(newest, nil)
+		w.want(through(payerOnly{w, 0}, w.job("monday", "2,3,6,INV-2")), "ok, 1 booked")
+		w.want(through(payerOnly{w, 0}, w.job("tuesday", "2,3,7,417 2,3,7")), doubtful)
 	}
 }

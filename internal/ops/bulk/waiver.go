@@ -23,9 +23,21 @@ type waiver struct {
 	suspects []suspect
 }
 
+// searchFrom is the index below which no payment can stop a line that the ledger's notes let pass.
+func (w waiver) searchFrom() uint64 {
+	from := w.below
+	for _, s := range w.suspects {
+		if s.unlisted {
+			from = min(from, max(w.named, s.Began))
+		}
+	}
+	return from
+}
+
 type suspect struct {
 	ledger.OpenBatch
-	open bool
+	open     bool
+	unlisted bool // it is closed, and lines of it are forgotten
 }
 
 func (s suspect) String() string {
@@ -78,7 +90,7 @@ func (j *Job) findSuspects(ctx context.Context, state standing) (suspects []susp
 			return nil, err
 		}
 		for _, b := range page {
-			suspects, after = append(suspects, suspect{b, true}), b.Began
+			suspects, after = append(suspects, suspect{OpenBatch: b, open: true}), b.Began
 		}
 		more = len(page) == ledger.MaxOpenBatches
 	}
@@ -88,8 +100,12 @@ func (j *Job) findSuspects(ctx context.Context, state standing) (suspects []susp
 			return nil, err
 		}
 		for _, b := range newest {
-			if mistyped(b.Name, j.Batch) && !slices.Contains(suspects, suspect{b, true}) {
-				suspects = append(suspects, suspect{b, false})
+			if b.Name != j.Batch && mistyped(b.Name, j.Batch) && !slices.Contains(suspects, suspect{OpenBatch: b, open: true}) {
+				other, err := j.readOther(ctx, b.Name)
+				if err != nil {
+					return nil, err
+				}
+				suspects = append(suspects, suspect{OpenBatch: b, unlisted: other.Unlisted > 0})
 			}
 		}
 	}
@@ -102,7 +118,7 @@ var numbers, notLetters = regexp.MustCompile(`\d+`), regexp.MustCompile(`[^a-z]`
 // a letter that is left out or has changed places with the next. A letter that is replaced may be the next in a series, as from jun to jul.
 func mistyped(a, b string) bool {
 	x, y := numbers.FindAllString(a, -1), numbers.FindAllString(b, -1)
-	runTogether := len(x) != len(y) && strings.Join(x, "") == strings.Join(y, "")
+	runTogether := strings.Join(x, "") == strings.Join(y, "")
 	if !runTogether && !slices.EqualFunc(x, y, func(m, n string) bool { return ledger.Unpadded(m) == ledger.Unpadded(n) }) {
 		return false
 	}
@@ -122,15 +138,40 @@ func lists(booked []ledger.BookedLine, entry uint64) bool {
 	return has
 }
 
-// excuseRepeats clears the entries that are lines of the repeated batch, and gives the index that waives those.
-func (j *Job) excuseRepeats(ctx context.Context, w waiver, entries []uint64, now uint64) (waived uint64, _ error) {
-	booked, err := j.listBooked(ctx, j.Repeats, w.repeated)
+// excuseRepeats replaces each entry that is a line of the repeated batch by the newest equal payment that it hides, or zero.
+func (j *Job) excuseRepeats(ctx context.Context, c *comparison, left []uint32, entries []uint64) (err error) {
+	if c.repeatedLines, err = j.listBooked(ctx, j.Repeats, c.repeated); err != nil {
+		return err
+	}
+	excused := func(entry uint64) bool { return entry < c.before.index && lists(c.repeatedLines, entry) }
+	var places []uint32
 	for i, entry := range entries {
-		if entry < now && lists(booked, entry) {
-			entries[i], waived = 0, max(waived, entry+1)
+		if excused(entry) {
+			places, c.excused = append(places, left[i]), max(c.excused, entry+1)
 		}
 	}
-	return max(waived, w.below), err
+	if places == nil {
+		return nil
+	}
+	hidden, err := j.findEquals(ctx, j.Repeats, places)
+	if err != nil {
+		return err
+	}
+	// Those may be this batch's own lines, even ones that another sender has just booked.
+	state, err := j.readState(ctx)
+	if err != nil {
+		return err
+	}
+	own, err := j.listBooked(ctx, j.Batch, state.BatchState)
+	for i, entry := range entries {
+		if !excused(entry) {
+			continue
+		}
+		if entries[i], hidden = hidden[0], hidden[1:]; excused(entries[i]) || lists(own, entries[i]) {
+			entries[i] = 0
+		}
+	}
+	return err
 }
 
 // checkSuspects stops a file that repeats a batch which the user may have meant to finish. It names all such, since one flag must cover them.
@@ -152,7 +193,8 @@ func (j *Job) checkSuspects(ctx context.Context, w waiver, twin uint64, left []u
 		}
 		before := len(stopping)
 		for _, entry := range append(slices.Clip(entries), twin) {
-			if w.named <= entry && entry < w.below && (entry == s.Began || lists(booked, entry)) {
+			unlisted := state.Unlisted > 0 && entry > s.Began && (len(booked) == 0 || entry < booked[0].Entry) // It may be among the forgotten lines.
+			if w.named <= entry && entry < w.below && (entry == s.Began || unlisted || lists(booked, entry)) {
 				stopping[entry] = true
 			}
 		}

@@ -1,7 +1,10 @@
 package bulk
 
 import (
+	"strings"
 	"testing"
+
+	"tally/ledger"
 )
 
 func TestAWaiverEndsWithItsFile(t *testing.T) {
@@ -49,11 +52,7 @@ func TestOneFlagCoversSeveralUnfinishedBatches(t *testing.T) {
 func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
 	w := start(t)
 	const rows = "1,2,30 1,3,30"
-	repeating := func(last, name string) *Job {
-		j := w.job(name, rows)
-		j.Repeats = last
-		return j
-	}
+	repeating := func(last, name string) *Job { return repeats(last, w.job(name, rows)) }
 	w.want(w.job("january", rows), "ok")
 	w.want(repeating("januray", "february"), "names no earlier batch")
 	w.interrupt(repeating("january", "february"), 1)
@@ -67,7 +66,7 @@ func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
 func TestWhichNamesLookMistyped(t *testing.T) {
 	t.Parallel()
 	for name, want := range map[string]bool{
-		"payroll-2027-2": true, "Payroll_2027_02": true, "payrol-2027-02": true, "pyaroll-2027-02": true, "payroll-202702": true,
+		"payroll-2027-2": true, "Payroll_2027_02": true, "payrol-2027-02": true, "pyaroll-2027-02": true, "payroll-202702": true, "payroll-20270-2": true,
 		"payroll-2027-03": false, "payroll-2028-02": false, "bonus-2027-02": false, "payroll": false,
 	} {
 		if mistyped(name, "payroll-2027-02") != want || mistyped("payroll-2027-02", name) != want {
@@ -77,4 +76,43 @@ func TestWhichNamesLookMistyped(t *testing.T) {
 	if mistyped("2027-jun", "2027-jul") {
 		t.Error("July is taken for June")
 	}
+}
+
+func repeats(last string, j *Job) *Job {
+	j.Repeats = last
+	return j
+}
+
+func TestALateLineOfTheRepeatedBatchHidesNoOtherPayment(t *testing.T) {
+	t.Parallel()
+	for _, payEarly := range []func(*world){
+		func(w *world) { w.must(pay(1, 999, 30)) },
+		func(w *world) { w.want(repeats("january", w.job("advance", "1,999,30")), "ok") },
+	} {
+		w := newWorld(t, newest)
+		w.want(w.job("january", "1,999,30 1,2,1"), "1 refused")
+		w.must(ledger.Open{Account: 999})
+		payEarly(w)
+		w.want(followAdvice(t, w.job("january", "1,999,30 1,2,1")), "ok, 2 booked")
+		w.want(repeats("january", w.job("february", "1,999,30 1,3,1")), "1 of its unpaid lines")
+		w.wantPaid(999, 60)
+	}
+}
+
+func TestRepeatsIsNotStoppedByTheBatchsOwnEqualLine(t *testing.T) {
+	w := start(t)
+	w.want(w.job("january", "1,2,30 1,2,30"), "ok")
+	w.interrupt(repeats("january", w.job("february", "1,2,30 1,2,30")), 1)
+	w.want(repeats("january", w.job("february", "1,2,30 1,2,30")), "ok, 2 booked")
+}
+
+func TestABatchWhoseListIsForgottenIsStillSuspectedAndRepeated(t *testing.T) {
+	w := start(t)
+	w.begin(newest, map[string]uint64{"closed_lines": 128})
+	w.want(w.job("pay-02", "1,2,30"), "ok")
+	w.want(w.job("rent", strings.Repeat("1,3,1 ", 600)), "ok")
+	w.want(w.job("fees", strings.Repeat("1,4,1 ", 600)), "ok")
+	w.want(again(w.job("pay-2", "1,2,30 1,5,1")), "nearly the same name")
+	w.want(repeats("pay-02", w.job("pay-03", "1,2,30")), "ok, 1 booked")
+	w.wantPaid(2, 60)
 }
