@@ -182,6 +182,9 @@ func (u *unnoted) note(h *history, m client.Movement) {
 		for _, id := range []ledger.HoldID{{Index: m.Index}, {Reference: reference.Text}} {
 			if p, posted := h.posts[id]; posted {
 				paid, text := p.Payment(hold.From, hold.To, p.Text)
+				if p.Text != "" {
+					u.see(paid, p.sighting) // A line may have the post's own reference, as well as its hold's.
+				}
 				if text != p.Text {
 					p.Reference = reference
 				}

@@ -265,3 +265,12 @@ func TestAnUpgradeStopsOnlyTheLinesOfACollectorThatMayRepeatAPost(t *testing.T) 
 		w.want(through(payerOnly{w, 0}, w.job("tuesday", "2,3,7,417 2,3,7")), doubtful)
 	}
 }
+
+func TestAForgottenPostIsKnownByItsOwnReferenceToo(t *testing.T) {
+	w := start(t)
+	w.begin(newest, map[string]uint64{"payments": 64})
+	w.must(referenced("H1", ledger.Hold{From: 1, To: 2, Amount: 25, Timeout: time.Hour}), referenced("000417", ledger.Post{Hold: ledger.HoldID{Reference: "H1"}, Amount: 20}))
+	w.flood(300)
+	w.want(w.job("may", "1,2,20,417"), "1 of its unpaid lines")
+	w.wantPaid(2, 20)
+}
