@@ -96,9 +96,10 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64,
 		return nil, 0, fmt.Errorf("%w: there is no account to follow", ErrInvalid)
 	}
 	until = math.MaxUint64
+	seen := progress.proved
 	for _, account := range accounts {
 		b, err := patiently(ctx, r, r.patience, func(ctx context.Context) (balanceAnswer, error) {
-			return r.hashedBalance(ctx, account, max(progress.proved, 1), Freshness{}) // An old answer for one would hold back all.
+			return r.hashedBalance(ctx, account, 1, Freshness{})
 		})
 		switch {
 		case err != nil && !errors.Is(err, ErrNotFound):
@@ -108,6 +109,9 @@ func (r *Reader) movedSince(ctx context.Context, accounts []uint64, from uint64,
 		}
 		until = min(until, b.Proved.Index)
 		progress.note(b)
+	}
+	if until < seen { // An old answer for one account holds back all.
+		r.moveOn(r.arrive())
 	}
 	if until <= from {
 		return nil, from, nil

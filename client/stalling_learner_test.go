@@ -148,3 +148,27 @@ func TestATailLeavesALearnerThatDolesOutOldCertificates(t *testing.T) {
 		testkit.Must(t, errors.Join(err, context.Cause(ctx)))
 	}
 }
+
+func TestAStreamWaitsAtItsOnlyNodeThoughThatIsBehindWhatItHasSeen(t *testing.T) {
+	b := startBank(t)
+	from := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier)).Proved.Index
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	polls := 0
+	l := &liar{mishear: func(request protoreflect.Message) {
+		if field := request.Descriptor().Fields().ByName("proved_index"); field != nil && ctx.Err() == nil {
+			if request.Get(field).Uint() > 1 {
+				t.Error("it asks for a state that a node which lags would refuse")
+			}
+			if polls++; polls == 3 {
+				cancel()
+			}
+		}
+	}}
+	for range readerWith(b, "alice", noVoters, l.serve(t, b.Cluster, "learner").address).Movements(ctx, []uint64{10}, from) {
+		break
+	}
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		t.Error("the stream ended before its third poll")
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** It went as far as the least proved index, and judged the node by the greatest.
 
-**Fix.** Each account is asked for at least the greatest index proved so far, so an older answer fails like any false one.
+**Fix.** The stream turns to the next node after any answer that is older than one of an earlier round. The first fix refused such an answer, and brought [ushers-3](ushers-3.md).
 
 **Test.** `TestOneAccountsOldAnswerHoldsBackNoStream` fails on e0dc65d7.
 
