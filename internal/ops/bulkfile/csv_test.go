@@ -247,6 +247,8 @@ func TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart(t *testing.T) {
 		{memo + "100,102,$1,200.50\n", cents, "could be $1 or $1,200.50"},
 		{"from,to,name,amount,memo\n100,101,1,200,1150\n", cents, "its ignored cell could be 1 or 1,200"},
 		{"from,to,name,amount,memo\n100,101,1,200,rent\n", cents, "1 lines"},
+		{"from,to,name,amount,memo\n100,101,12,50,1200\n", Format{Ignore: cents.Ignore}, "could be 12 or 12,50"},
+		{"from,to,name,amount,memo\n100,101,-1,350,1200\n", cents, "could be -1 or -1,350"},
 		{"amount,from,to,memo\n700,100,101,500\n", Format{Total: "700"}, "its to could be 101 or 101,500"},
 		{memo + "100,102,12,50\n", cents, "could be 12 or 12,50"},
 		{"from,to,amount,name,memo\n100,102,1,20,000\n", Format{Ignore: cents.Ignore}, "could be 1 or 1,20,000"},

@@ -143,6 +143,9 @@ func isAccount(column string) bool { return column == "from" || column == "to" |
 
 // decimalMarkOf gives the mark under which a text with commas is a number for its column, or none.
 func (f Format) decimalMarkOf(text, column string) string {
+	if column == ignored { // It may hold hours, or a deduction.
+		text, f.Decimals = strings.TrimPrefix(text, "-"), new(max(f.decimals(), 2))
+	}
 	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
 		return "."
 	}
