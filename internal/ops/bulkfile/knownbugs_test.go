@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
-	if _, err := parseFile(t, "amount,from,to,reference\n700,100,101,500\n"); err == nil {
+	if _, err := parseFile(t, "amount,from,to,reference\n7000,1000,101,500\n"); err == nil {
 		knownbugs.Show(t, "account 101 is paid, where 101,500 may be meant")
 	}
 }

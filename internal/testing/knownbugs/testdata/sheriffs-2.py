@@ -1,0 +1,15 @@
+#!/usr/bin/env python3
+"""After a power cut one voter's disk is empty. The other two, and all three notaries, are sound. CONTROL=1 harms no disk."""
+from notarylib import *
+
+
+def scenario():
+    c = Notarised().up()
+    c.power_off()
+    if not CONTROL:
+        c.wipe("c")
+    c.on(*c.role)
+    expect(c.saves(20), "the log waits for an operator: %s" % c.codes())
+
+
+main(scenario, seconds=150)
