@@ -30,11 +30,13 @@ type notaryLine struct {
 	since   time.Time          // when the call in hand began, or zero
 	latency time.Duration
 	err     error
+	shown   verify.Certificate // the newest from any caller so far
 }
 
 func (l *notaryLine) set(caller notary.Caller) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.noteShown()
 	if l.caller, l.err = caller, nil; l.hangUp != nil {
 		l.hangUp()
 	}
@@ -46,14 +48,21 @@ func (l *notaryLine) appointed() bool {
 	return l.caller != nil
 }
 
-// certified is the newest certificate that the notary has shown, or zero.
+// certified is the newest certificate that a notary has shown, or zero. To replace that notary does not end its veto.
 func (l *notaryLine) certified() verify.Certificate {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.noteShown()
+	return l.shown
+}
+
+func (l *notaryLine) noteShown() {
 	if l.caller == nil {
-		return verify.Certificate{}
+		return
 	}
-	return l.caller.Certified()
+	if c := l.caller.Certified(); l.shown == (verify.Certificate{}) || c.After(l.shown.Tail) {
+		l.shown = c
+	}
 }
 
 // call repeats a request until it has an answer, or ctx ends.

@@ -18,6 +18,7 @@ type Folder string
 const (
 	witnessFile   = "witness.json"
 	permitsFile   = "permits.json"
+	notarisedFile = "notarised.json"
 	folderVersion = 1
 )
 
@@ -69,6 +70,31 @@ func (f Folder) witness(genesis verify.Genesis) (Witness, error) {
 	}
 	w.Certificate, w.history = &kept.Certificate, history
 	return w, nil
+}
+
+// notarised is the newest certificate that a notary has shown in a roll call. It comes with no handovers.
+type notarised struct {
+	Version     int                `json:"version"`
+	Notary      string             `json:"notary"`
+	Certificate verify.Certificate `json:"certificate"`
+}
+
+// keepNotarised adds what notaries have shown before to what they show now. No later roll call asks one that has been replaced.
+func (f Folder) keepNotarised(cluster verify.ClusterID, heard []Witness) ([]Witness, error) {
+	var kept notarised
+	if err := f.read(notarisedFile, &kept, &kept.Version); err != nil {
+		return nil, err
+	}
+	newest := kept
+	for _, w := range heard {
+		if c := *w.Certificate; c.Cluster == cluster && (newest.Certificate.Cluster != cluster || c.After(newest.Certificate.Tail)) {
+			newest = notarised{folderVersion, w.Name, c}
+		}
+	}
+	if newest != kept {
+		return heard, jsonfile.Write(filepath.Join(string(f), notarisedFile), newest, 0o644)
+	}
+	return append(heard, Witness{Name: kept.Notary, Certificate: &kept.Certificate}), nil
 }
 
 // Sight has the folder keep the learners and the newest certificate of a surveyed cluster.

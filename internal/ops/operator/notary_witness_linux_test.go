@@ -137,6 +137,7 @@ func TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor(t *testing.T) {
 	word := resume("--no-witnesses", "--old-host-off")
 	c.MustFail(exitVetoed, word, "c-notary holds a certificate")
 	c.Voters[2].Kill()
+	forget(t, c)
 	c.MustFail(exitVetoed, append(word, "--without", "c"), "c-notary holds a certificate")
 	c.Voters[2].Start()
 	mustStayStopped(t, c)
@@ -156,4 +157,29 @@ func TestAWipedVoterOpensNoRecordAtItsReplacedNotary(t *testing.T) {
 	if records, err := os.ReadDir(filepath.Join(c.Notaries[1].DataDir, "records")); len(records) != 1 {
 		t.Errorf("the old notary has the records %v, %v", records, err)
 	}
+}
+
+// No voter reaches its notary, so only the operator can hear what those keep.
+func TestNotariesThatAResumeReplacesStillVeto(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old := c.Notaries[:3]
+	restore := copyStoppedDisks(t, c.Voters)
+	each(c.Voters, start)
+	mustSave(t, c, "pay Alice")
+	mustSave(t, c, "pay Carol")
+	each(votersAndNotaries(c), (*testcluster.Node).Kill)
+	restore()
+	word := resume("--no-witnesses", "--old-host-off")
+	for i, n := range old {
+		n.Start("--address", old[(i+1)%3].Address)
+		word = append(word, "--notary", c.Voters[i].Name+"="+spareNotary(c, n.Name+"-2").Address)
+	}
+	each(c.Voters, start)
+	each(c.Voters, func(n *testcluster.Node) { awaitNotaryProblem(c, n, "is not this voter's notary") })
+	forget(t, c)
+	c.MustFail(exitVetoed, word, "-notary holds a certificate")
+	each(slices.Concat(old, c.Voters), (*testcluster.Node).Kill)
+	each(c.Voters, start)
+	c.MustFail(exitVetoed, word, "-notary holds a certificate")
 }

@@ -89,7 +89,7 @@ func resume(flags ...string) []string {
 // forget empties the operator's folder of what commands have left there.
 func forget(t *testing.T, c *testcluster.Cluster) {
 	t.Helper()
-	for _, name := range []string{"witness.json", "permits.json"} {
+	for _, name := range []string{"witness.json", "permits.json", "notarised.json"} {
 		testkit.Must(t, os.RemoveAll(filepath.Join(c.UserDir("admin"), name)))
 	}
 }
