@@ -65,6 +65,7 @@ func (i Introduction) Append(dst []byte) []byte {
 	w := wire.Writer(append(dst, version))
 	w.Raw(i.Notary[:])
 	w.Bool(i.Taken)
+	w.Bool(i.Serves)
 	PutCertified(&w, i.Certified)
 	return w
 }
@@ -74,7 +75,7 @@ func ParseIntroduction(raw []byte) (i Introduction, _ error) {
 	r := wire.NewReader(raw)
 	r.Version("a notary's introduction", version)
 	r.Fill(i.Notary[:])
-	i.Taken, i.Certified = r.Bool(), ReadCertified(r)
+	i.Taken, i.Serves, i.Certified = r.Bool(), r.Bool(), ReadCertified(r)
 	return i, r.Done()
 }
 

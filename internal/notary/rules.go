@@ -160,15 +160,17 @@ func Newer(cluster verify.ClusterID, held, c verify.Certificate) verify.Certific
 type Introduction struct {
 	Notary    ID
 	Taken     bool               // it keeps records, and none of this voter
+	Serves    bool               // it keeps a record of this voter
 	Certified verify.Certificate // the newest of the cluster in any record, or zero
 }
 
 // Introduce changes nothing.
 func (s State) Introduce(voter string, cluster verify.ClusterID) Introduction {
-	i := Introduction{Notary: s.ID, Taken: len(s.Records) > 0}
+	i := Introduction{Notary: s.ID}
 	for _, r := range s.Records {
-		i.Taken, i.Certified = i.Taken && r.Voter != voter, Newer(cluster, i.Certified, r.Certified)
+		i.Serves, i.Certified = i.Serves || r.Voter == voter, Newer(cluster, i.Certified, r.Certified)
 	}
+	i.Taken = len(s.Records) > 0 && !i.Serves
 	return i
 }
 

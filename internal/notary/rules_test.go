@@ -27,7 +27,7 @@ func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
 	}
 	for voter, taken := range map[string]bool{"a": false, "a2": false, "b": true} {
 		got, err := ParseIntroduction(state.Introduce(voter, cluster).Append(nil))
-		if err != nil || got != (Introduction{ID{2}, taken, certificate(1, 7)}) {
+		if err != nil || got != (Introduction{ID{2}, taken, !taken, certificate(1, 7)}) {
 			t.Errorf("%s gets %+v, %v", voter, got, err)
 		}
 	}

@@ -118,8 +118,11 @@ func (b *Book) Appoint(address, name string, now time.Time) error {
 }
 
 // Learn takes up an appointment from this voter's log or another's, if it is newer.
+// The fifth release logged an edit of the settings under the number of the last one, so the settings decide a tie.
 func (b *Book) Learn(logged []byte) error {
-	if a := parse(logged); a.number > b.newest.number || a.number > 0 && !b.stored {
+	a := parse(logged)
+	edited := a.number == b.newest.number && a.address == b.setting && b.newest.address != b.setting
+	if a.number > b.newest.number || a.number > 0 && (!b.stored || edited) {
 		return b.replace(a)
 	}
 	return nil

@@ -142,3 +142,37 @@ func TestOneVoterAtATimeHasTheTurn(t *testing.T) {
 		t.Errorf("the turn passes for an appointment: %v", logged)
 	}
 }
+
+// Under the fifth release, an edit of the settings logged another notary under the same number.
+func TestTheSettingsDecideBetweenAppointmentsOfOneNumber(t *testing.T) {
+	w := newWorld(t)
+	before := w.facts
+	w.start("second:1", "second:1")
+	edited := w.facts.Get(verify.FactNotary, "a").Value
+	w.facts = before
+	w.wipe()
+	w.start("first:1", "first:1")
+	book := w.start("second:1", "first:1")
+	testkit.Must(t, book.Learn(edited))
+	w.start("second:1", "second:1")
+}
+
+func TestAWipedVoterThatMetASpareReturnsToItsNotary(t *testing.T) {
+	w := newWorld(t)
+	own := notary.State{ID: notary.ID{1}, Records: map[notary.RecordID]notary.Record{{1}: {Voter: "a"}}}
+	spare := notary.State{ID: notary.ID{2}}
+	vet := func(name string, s notary.State, boundTo notary.ID, want error) {
+		t.Helper()
+		request := notary.Request{Binding: notary.Binding{Notary: boundTo}}
+		i := logtest.Must(notary.ParseIntroduction(s.Introduce("a", verify.ClusterID{}).Append(nil)))
+		if err := w.start("first:1", "first:1").Notary().Vet(name, i, request); !errors.Is(err, want) {
+			t.Errorf("%s gets %v", name, err)
+		}
+	}
+	vet("spare", spare, notary.ID{}, nil)
+	vet("spare", spare, spare.ID, nil)
+	vet("other", notary.State{ID: notary.ID{3}}, spare.ID, appointment.ErrStranger)
+	vet("a-notary", own, spare.ID, nil)
+	vet("a-notary", own, notary.ID{}, nil)
+	vet("a-notary", notary.State{ID: notary.ID{4}}, own.ID, nil) // It has been reset.
+}

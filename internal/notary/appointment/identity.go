@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"tally/internal/notary"
 	"tally/internal/storage/disk"
 )
 
-const identityFile = "notary-name"
+const (
+	identityFile = "notary-name"
+	guessMark    = "?" // comes before a guessed name in that file
+)
 
 // ErrStranger means that another notary than the appointed one is at its address. The voter takes that as silence.
 var ErrStranger = errors.New("is not this voter's notary")
@@ -24,29 +28,38 @@ type Identity struct {
 	number  int64
 	address string
 	name    string // in its certificate, or "" until that is learned
+	guessed bool   // the name is only that of whoever answered when the voter needed a record
 }
 
 // Vet fails unless a request may go to the notary that has answered at the address. That is the one which keeps the request's record,
 // or else the one of the appointed name, which may have been reset. A voter that knows no name takes any that is not another's.
+// The address may have led astray just then, so that guess gives way to a notary which has served this voter.
 func (id *Identity) Vet(name string, i notary.Introduction, r notary.Request) error {
 	keeps := i.Notary == r.Binding.Notary
 	switch {
 	case keeps && id.name == "":
-		id.name = name
-		_ = id.save() // A full disk must not silence the notary. The next start learns the name again.
+		id.learn(name, false)
 	case keeps, name == id.name:
-	case id.name != "":
+	case id.name != "" && (!id.guessed || !i.Serves):
 		return fmt.Errorf("%s answers at %s, and %w, which is %s", name, id.address, ErrStranger, id.name)
 	case i.Taken:
 		return fmt.Errorf("%s answers at %s, and %w, since it serves another", name, id.address, ErrStranger)
+	case r.Opens():
+		id.learn(name, true)
 	}
 	return nil
+}
+
+func (id *Identity) learn(name string, guessed bool) {
+	id.name, id.guessed = name, guessed
+	_ = id.save() // A full disk must not silence the notary. The next start learns the name again.
 }
 
 func (id *Identity) isOf(a appointment) bool { return id.number == a.number && id.address == a.address }
 
 func (b *Book) identity(a appointment, name string) *Identity {
-	return &Identity{b.fs, filepath.Join(filepath.Dir(b.path), identityFile), a.number, a.address, name}
+	name, guessed := strings.CutPrefix(name, guessMark)
+	return &Identity{b.fs, filepath.Join(filepath.Dir(b.path), identityFile), a.number, a.address, name, guessed}
 }
 
 // readIdentity takes a damaged file for none.
@@ -64,5 +77,9 @@ func (b *Book) readIdentity() error {
 
 // save uses the form of an appointment, with the name in place of the setting.
 func (id *Identity) save() error {
-	return disk.WriteFile(id.fs, id.path, appointment{id.number, id.address, id.name}.encode())
+	name := id.name
+	if id.guessed {
+		name = guessMark + name
+	}
+	return disk.WriteFile(id.fs, id.path, appointment{id.number, id.address, name}.encode())
 }
