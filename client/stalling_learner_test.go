@@ -165,10 +165,9 @@ func TestAStreamWaitsAtItsOnlyNodeThoughThatIsBehindWhatItHasSeen(t *testing.T) 
 			}
 		}
 	}}
-	for range readerWith(b, "alice", noVoters, l.serve(t, b.Cluster, "learner").address).Movements(ctx, []uint64{10}, from) {
-		break
-	}
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		t.Error("the stream ended before its third poll")
+	for _, err := range readerWith(b, "alice", noVoters, l.serve(t, b.Cluster, "learner").address).Movements(ctx, []uint64{10}, from) {
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			t.Fatalf("the stream ended before its third poll: %v", err)
+		}
 	}
 }
