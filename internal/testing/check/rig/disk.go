@@ -84,6 +84,7 @@ func (s step) loseData(do harm) bool {
 	}
 	s.begin(n)
 	s.kill(n)
+	defer s.bereave(n)()
 	loss := s.harmDisk(n, do)
 	sleep(s.ctx, s.hold/2)
 	s.start(n)
@@ -239,6 +240,7 @@ func (s step) ambush() bool {
 	if forgetter.copyDir == "" || s.random.IntN(4) == 0 {
 		forget = step.wipe
 	}
+	defer s.bereave(forgetter)()
 	loss := s.harmDisk(forgetter, forget)
 	heal()
 	s.start(forgetter)

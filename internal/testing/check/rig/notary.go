@@ -123,6 +123,7 @@ func (s step) loseNotary(n *node, do func(step, *node)) bool {
 		return false
 	}
 	s.begin(n)
+	defer s.bereave(n)()
 	do(s, n)
 	s.must(n.disk.Reset())
 	s.start(n)
@@ -158,6 +159,7 @@ func (s step) replaceNotary(old *node) bool {
 	}
 	s.begin(old)
 	if s.coin() {
+		defer s.bereave(old)()
 		s.switchOff(old)
 	}
 	if next, issued := s.issueNotary(old.place); issued {

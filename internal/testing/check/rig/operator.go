@@ -45,18 +45,25 @@ func (r *Rig) lookIn(ctx context.Context) {
 	}
 }
 
-// amidLoss reports that a notary answers and does not vouch for its voter, while the schedule has taken a voter's data or a notary's.
+// bereave notes that a fault destroys a node's data, and returns what ends that. For a voter or a notary, the caller holds loss.
+func (r *Rig) bereave(n *node) (readmitted func()) {
+	if !n.Learner {
+		r.bereft.Store(n)
+	}
+	return func() { r.bereft.CompareAndSwap(n, nil) }
+}
+
+// amidLoss reports that the schedule has destroyed the data of a seat's voter or notary, and that its notary answers and does not vouch.
 // R17 then asks for the operator.
 func (r *Rig) amidLoss(ctx context.Context) bool {
-	lost := slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+	bereft := r.bereft.Load()
+	return bereft != nil && slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+		if n.place != bereft.place {
+			return false
+		}
 		status, err := r.status(ctx, n)
 		return err == nil && len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
 	})
-	if lost && r.loss.TryLock() {
-		r.loss.Unlock()
-		return false
-	}
-	return lost
 }
 
 // resume follows the runbook's table of what the command says. What its own faults do not explain fails the schedule.

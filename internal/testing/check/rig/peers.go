@@ -56,6 +56,7 @@ func (s step) outlivePeers() bool {
 	oldest.busy.Lock()
 	s.begin(oldest)
 	s.kill(oldest)
+	defer s.bereave(oldest)()
 	loss := s.harmDisk(oldest, step.wipe)
 	s.start(oldest)
 	release(oldest)

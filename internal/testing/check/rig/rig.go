@@ -62,6 +62,7 @@ type Rig struct {
 	background      sync.WaitGroup
 	stop            context.CancelFunc
 
+	bereft     atomic.Pointer[node] // the voter or notary whose data a fault has destroyed, until its seat votes again
 	loss       sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
 	outage     sync.Mutex           // held while the archive is harmed
 	emptied    atomic.Int64         // Unix milliseconds: until when an empty folder stood in its place

@@ -75,6 +75,7 @@ func (p *player) land(ctx context.Context, b *blow) {
 	p.hit(b.play, b.node, b.seat)
 	if b.loss != nil {
 		p.bereft.add(b.seat, 1)
+		defer p.bereft.add(b.seat, -1)
 	}
 	if b.loss != nil && b.notaries {
 		defer p.awaitNewKey(ctx, b.seat)()

@@ -58,7 +58,7 @@ type player struct {
 	losses  []*loss
 	backups []*backup
 	shaken  shaken
-	bereft  shaken // the seats whose voter or notary has lost data
+	bereft  shaken // the seats whose voter or notary has lost data, until they vote again
 
 	mu       sync.Mutex // guards what follows, and each play's record
 	failures []string
