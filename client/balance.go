@@ -81,6 +81,7 @@ func (b Balance) reply(account uint64) reply[Balance] {
 }
 
 // ProvedBalance is Balance by a state hash, which a statement can rest on too. It waits for the next, which takes about a second.
+// With only a MinIndex it waits for none past that: a node that has moved on since its state hash proves the account as it does for Balance.
 func (r *Reader) ProvedBalance(ctx context.Context, account uint64, fresh Freshness) (Balance, error) {
 	said, err := r.hashedBalance(ctx, account, pastAllShown, fresh)
 	if err != nil && !errors.Is(err, ErrNotFound) {
@@ -113,7 +114,7 @@ func (a balanceAnswer) proved(fresh Freshness) (Balance, error) {
 const (
 	// asFreshAsAsked has hashedBalance wait for a state hash that meets the read's freshness.
 	asFreshAsAsked = math.MaxUint64
-	// pastAllShown also has it cover the node's log, so that the balance is no older than any answer before it.
+	// pastAllShown also has the proof reach the node's verified index, so that the balance is no older than any answer before it.
 	pastAllShown = asFreshAsAsked - 1
 )
 
@@ -122,14 +123,19 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 	if err := r.requireLedger(); err != nil {
 		return balanceAnswer{}, err
 	}
+	waits := least == pastAllShown && (fresh.Barrier || fresh.MaxStaleness > 0) // A barrier that has passed leaves only a MinIndex.
 	return askFresh(ctx, r, fresh, func(ctx context.Context, n *node, fresh Freshness) (balanceAnswer, error) {
 		request, needed := &tallyv1.GetBalanceRequest{Account: &account, ProvedIndex: least}, Freshness{MinIndex: least}
 		if least >= pastAllShown {
-			request.ProvedIndex, request.Wait, needed = max(fresh.MinIndex, 1), least == pastAllShown || fresh.MinIndex == 0 || fresh.MaxStaleness > 0, fresh
+			request.ProvedIndex, request.Wait, needed = max(fresh.MinIndex, 1), waits || fresh.MinIndex == 0 || fresh.MaxStaleness > 0, fresh
 		}
 		said, err := r.balanceAt(ctx, n, request, fresh)
 		if err == nil && said.attested != nil {
 			err = unverified(errors.New("it gives an attestation in place of a state hash"))
+		}
+		// A node that is cut off gets no next state hash, but has an attestation of what it has shown since the last.
+		if err == nil && least == pastAllShown && !request.GetWait() && said.rows.Size() < said.response.GetVerified().GetIndex() {
+			said, err = r.balanceAt(ctx, n, &tallyv1.GetBalanceRequest{Account: &account, Attest: true, ProvedIndex: fresh.MinIndex}, fresh)
 		}
 		if err != nil {
 			return balanceAnswer{}, err

@@ -65,6 +65,27 @@ func TestALearnerThatIsCutOffAnswersFromItsLastProvedState(t *testing.T) {
 	}
 }
 
+func TestAProvedBalanceWithAnOldMinIndexNeedsNoNextStateHash(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	admin := c.Client("admin", c.Learners[0])
+	for _, command := range []ledger.Command{ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2}} {
+		logtest.Must(admin.Book(c.Context(), command, ""))
+	}
+	old := client.Freshness{MinIndex: logtest.Must(admin.ProvedBalance(c.Context(), 2, barrier)).Verified.Index}
+	paid := logtest.Must(admin.Book(c.Context(), ledger.Transfer{From: 1, To: 2, Amount: 5}, ""))
+	shown := logtest.Must(admin.Balance(c.Context(), 2, paid.Fresh()))
+	for _, v := range c.Voters { // most likely before the next state hash
+		v.Kill()
+	}
+	if got, err := admin.ProvedBalance(c.Context(), 2, old); err != nil || got.Balance != 5 || !got.AllProved() || got.Verified.Index < shown.Verified.Index {
+		t.Errorf("after %+v, the balance: %+v, %v", shown, got, err)
+	}
+	if got, err := admin.ProvedBalance(c.Context(), 3, old); !errors.Is(err, client.ErrNotFound) || got.Verified.Index < shown.Verified.Index {
+		t.Errorf("an account that is not open: %+v, %v", got, err)
+	}
+}
+
 // cutOffAfterHiddenEntry gives alice a reader that reaches one honest learner. Her account 10 has a hidden entry, and then a plain one.
 func cutOffAfterHiddenEntry(b bank) (r *client.Reader, hidden, plain uint64) {
 	b.book(b.alice, ledger.Mandate{Account: 10, Name: "bob", Limit: 50}, "")
