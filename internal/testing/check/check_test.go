@@ -54,7 +54,11 @@ func summarize(t *testing.T, sample string, change func(*record.Record)) check.S
 }
 
 func TestARunGoesOnForACheckWithNoCaseAndFailsIfItFindsNoneOrAViolation(t *testing.T) {
-	files := summarize(t, "files", func(*record.Record) {})
+	files := summarize(t, "files", func(r *record.Record) { // It is of a build whose learners' balances did go back, as the judge's tests show.
+		r.Calls = slices.DeleteFunc(r.Calls, func(c *record.Call) bool {
+			return c.Node.Learner && slices.Contains([]string{record.GetBalance, record.GetHistory, record.GetHold, record.GetMandate}, c.Method)
+		})
+	})
 	successor := summarize(t, "record", func(*record.Record) {})
 	broken := summarize(t, "record", func(r *record.Record) { r.Log[20].Submitter = "eve" })
 	for name, c := range map[string]struct {

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"strings"
@@ -209,6 +210,16 @@ var breaches = []breach{
 		later := s.repeat(c)
 		later.Method, later.Answer = record.GetBalance, record.Answer{Verified: &record.Verified{Index: size - 1}}
 	}},
+	{"P3 a prefix", "a certificate behind another", func(s sample) {
+		f := s.facts()
+		bySize := func(a, b *record.Call) int {
+			return cmp.Compare(f.tails[a.Answer.Certificate].Size, f.tails[b.Answer.Certificate].Size)
+		}
+		certified := slices.DeleteFunc(slices.Clone(f.reads), func(c *record.Call) bool { return c.Answer.Certificate == "" })
+		c := s.repeat(s.balance())
+		c.Answer.Certificate, s.Calls = slices.MaxFunc(certified, bySize).Answer.Certificate, []*record.Call{c}
+		s.repeat(c).Answer.Certificate = slices.MinFunc(certified, bySize).Answer.Certificate
+	}},
 	{"P3 a tail", "a gap", func(s sample) { s.last(record.Tail, hasEntry).Request.From-- }},
 	{"P4 handovers", "a missing one", func(s sample) { s.Handovers = s.Handovers[:len(s.Handovers)-1] }},
 	{"P4 handovers", "a skipped one", func(s sample) { s.Handovers = s.Handovers[1:] }},
@@ -402,5 +413,20 @@ func TestEachCheckFiresOnARecordThatBreaksIt(t *testing.T) {
 		if planted == 0 {
 			t.Errorf("nothing breaks %q", check.name)
 		}
+	}
+}
+
+func TestAProvedHistoryAtABlocksEndHasItsCertificatesTime(t *testing.T) {
+	f := load(t).facts()
+	c := f.reads[slices.IndexFunc(f.reads, func(c *record.Call) bool {
+		return c.Method == record.GetHistory && f.tails[c.Answer.Certificate].Size == c.Answer.Verified.Index
+	})]
+	f.reads, f.unattested, c.Request.ProveResults = []*record.Call{c}, 0, true
+	for early := range 2 {
+		var v Verdict
+		if f.fitsIndex(&v); v.Violations != early {
+			t.Errorf("%d ms early: %+v", early, v)
+		}
+		c.Answer.Verified.LogTimeMs--
 	}
 }

@@ -24,7 +24,9 @@ func (f *facts) fitsIndex(v *Verdict) {
 		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate}, c.Method) {
 			tail := f.tails[c.Answer.Certificate]
 			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
-			fits = fits && (exact || f.ofConfirmedState(c) && tail.Size >= at.Index && tail.Time >= at.LogTimeMs)
+			// A proved history may have a later certificate only if its state ends inside a block.
+			covers := tail.Size > at.Index || tail.Size == at.Index && !c.Request.ProveResults
+			fits = fits && (exact || f.ofConfirmedState(c) && covers && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
 			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)
