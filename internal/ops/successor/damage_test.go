@@ -92,3 +92,15 @@ func TestFenceMendsAnEntryFromTheArchive(t *testing.T) {
 		t.Error(s.Unreadable, s.Unseen)
 	}
 }
+
+// One that root had made would lock the node's own user out.
+func TestFenceMakesNoMark(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Learners: 1})
+	d.rotBehindAPayment((*testcluster.Node).Kill)
+	marks := filepath.Join(d.Voters[0].MarkDir, "after a reboot")
+	d.MustRun("successor", "fence", filepath.Join(t.TempDir(), "a.json"), "--config", d.Voters[0].Dir, "--mark-dir", marks)
+	if made := logtest.Must(filepath.Glob(marks)); made != nil {
+		t.Errorf("it made %q", made)
+	}
+}
