@@ -32,6 +32,8 @@ type Holder struct {
 	Archive *archive.Archive
 	// NoArchive says why Archive is nil, if one is known.
 	NoArchive error
+	// NeedsArchive is false for a learner that only knows of the voters' archive, and need have no access to it.
+	NeedsArchive bool
 
 	spoilt func(first uint64) // on a running node, hears of each pack that the archive does not give
 }
@@ -39,7 +41,7 @@ type Holder struct {
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{k.log, use.Archive, use.unopened, k.noteSpoilt}
+	return Holder{k.log, use.Archive, use.unopened, use.Keep || k.options.Voter, k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.

@@ -17,6 +17,8 @@ type Volume struct {
 	// Archived says that the node knows of an archive, and Folder where that is, unless it is on a server.
 	Archived bool
 	Folder   string
+	// Unseen says that the folder is not the archive on this host, and need not be. Only the data folder is then known to be without it.
+	Unseen bool
 	mark.Nearness
 }
 
@@ -30,9 +32,15 @@ func (h Holder) Volume(ctx context.Context) (Volume, error) {
 	}
 	folder, data := h.Archive.Folder(), h.Log.Options().Dir
 	v := Volume{Archived: true, Folder: filepath.Dir(folder)}
+	// A bare mount point says nothing of where the archive is: this very disk may export it to the others.
+	if err := h.Archive.Identify(ctx); err != nil && h.NeedsArchive {
+		return v, fmt.Errorf("it does not find the archive at %s, so mount it there: %w", v.Folder, err)
+	} else if err != nil {
+		v.Unseen = true
+	}
 	select {
 	case found := <-locating.DoChan(folder+"\x00"+data, func() (any, error) { return mark.Locate(folder, data) }):
-		if errors.Is(found.Err, fs.ErrNotExist) { // Such as a bare mount point.
+		if v.Unseen && errors.Is(found.Err, fs.ErrNotExist) {
 			return v, nil
 		}
 		v.Nearness = found.Val.(mark.Nearness)

@@ -96,7 +96,7 @@ func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*ta
 	if err != nil {
 		return nil, copyError(err)
 	}
-	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID}, nil
+	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID, Unseen: v.Unseen}, nil
 }
 
 // EncodeCopy gives a copy's message.

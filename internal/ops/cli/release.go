@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -95,7 +96,10 @@ func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data
 	if err != nil {
 		return none, err
 	}
-	folder := retention.Holder{Log: log}
+	folder := retention.Holder{Log: log, NeedsArchive: settings.Archive != "" || slices.ContainsFunc(history.Eras(), func(era verify.Era) bool {
+		_, seated := era.Membership.SeatOf(r.Node)
+		return seated
+	})}
 	noted, err := archivist.Noted(disk.OS{}, settings.Data)
 	if err != nil && settings.Archive == "" {
 		return none, withExit(exitUnhealthy, fmt.Errorf(`keep the disk of %s: the archive may lie on it, and its note of the archive's place cannot be read; set "archive" in its node.json: %w`, r.Node, err))
@@ -122,6 +126,9 @@ func (a *app) printReleased(done operator.Released) error {
 		if len(done.Keep) == 0 && len(done.SharedWith) > 0 {
 			fmt.Fprintf(w, "The data folder of %s may go: two other voters or the archive have all that it holds now. Keep the rest of its disk, which has the archive and the data of %s.\n",
 				plain(done.Node), plain(strings.Join(done.SharedWith, " and ")))
+		} else if len(done.Keep) == 0 && done.UnseenArchive != "" {
+			fmt.Fprintf(w, "The data folder of %s may go: two voters have all that it holds now. Keep the rest of its disk unless you know that the archive lies elsewhere, since this host does not find it at %s.\n",
+				plain(done.Node), plain(done.UnseenArchive))
 		} else if len(done.Keep) == 0 {
 			fmt.Fprintf(w, "The disk of %s may go: two other voters or the archive have all that it holds now.\n", plain(done.Node))
 		}

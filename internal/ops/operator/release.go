@@ -40,6 +40,8 @@ type Released struct {
 	Keep []Kept `json:"keep"`
 	// SharedWith names the voters that run on one disk with the node and the archive. Then only its data folder may go.
 	SharedWith []string `json:"shared_with,omitempty"`
+	// UnseenArchive is the voters' folder, to which this learner has no access. Then too only its data folder may go.
+	UnseenArchive string `json:"unseen_archive,omitempty"`
 }
 
 // Kept is a part of a data folder that must not be deleted.

@@ -29,6 +29,9 @@ func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others 
 		done.Keep = append(done.Keep, Kept{stays: true, Why: "may lie on one disk with the archive, since it cannot tell where that is: " + err.Error()})
 		return nil
 	}
+	if own.Unseen {
+		done.UnseenArchive = own.Folder
+	}
 	for _, seat := range others {
 		if own.ID == "" {
 			break

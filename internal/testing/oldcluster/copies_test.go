@@ -78,3 +78,27 @@ func (c *old) awaitRefusal(t *testing.T, code int, why string, command ...string
 		return nil
 	})
 }
+
+// The archive may be exported from that very disk, and only its mount be missing there.
+func TestADiskIsKeptWhileItsNodeDoesNotSeeTheArchive(t *testing.T) {
+	c := startOld(t, 1)
+	a, learner := c.Voters[0], c.Learners[0]
+	c.Prune(1, c.Voters...)
+	for _, n := range c.Voters[1:] {
+		n.Stop()
+		n.Start("--archive", c.archive)
+		n.AwaitReady()
+	}
+	c.Prune(max(c.Voters[1].Status().GetStorage().GetFirstIndex(), c.Voters[2].Status().GetStorage().GetFirstIndex()), a, learner)
+	c.MustRun("release", a.Name)
+	c.MustRun("release", learner.Name)
+	learner.Stop()
+	c.takeArchiveAway(t)
+	testkit.Must(t, os.Mkdir(c.archive, 0o700))
+	c.MustFail(6, []string{"release", a.Name}, "mount it")
+	if out := c.MustRun("release", "--config", learner.Dir); !strings.Contains(out, "Keep the rest of its disk") {
+		t.Errorf("of a learner that need not see the archive, release says %s", out)
+	}
+	a.Stop()
+	c.MustFail(6, []string{"release", "--config", a.Dir}, "mount it")
+}

@@ -561,7 +561,9 @@ type GetVolumeResponse struct {
 	// It lies inside the data folder.
 	Within bool `protobuf:"varint,3,opt,name=within,proto3" json:"within,omitempty"`
 	// Set if it is on the data folder's file system. Nodes that share both give the same.
-	Id            string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	// The folder is not the archive on this host, and the node needs no access to it.
+	Unseen        bool `protobuf:"varint,5,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *GetVolumeResponse) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *GetVolumeResponse) GetUnseen() bool {
+	if x != nil {
+		return x.Unseen
+	}
+	return false
 }
 
 // Gap is the entries from first up to end.
@@ -716,12 +725,13 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\x12\n" +
-	"\x10GetVolumeRequest\"o\n" +
+	"\x10GetVolumeRequest\"\x87\x01\n" +
 	"\x11GetVolumeResponse\x12\x1a\n" +
 	"\barchived\x18\x01 \x01(\bR\barchived\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\bR\x06within\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id*`\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
+	"\x06unseen\x18\x05 \x01(\bR\x06unseen*`\n" +
 	"\vCopyVerdict\x12\x1c\n" +
 	"\x18COPY_VERDICT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16COPY_VERDICT_SET_ASIDE\x10\x01\x12\x17\n" +
