@@ -52,6 +52,8 @@ type Copy struct {
 	Root verify.Hash
 	// Damaged says that the copy may go on past End, where nothing can be compared.
 	Damaged bool
+	// Unmoved says that some of its files still lie among the log's, so the folder alone does not have it.
+	Unmoved bool
 }
 
 // Copies lists the log and all that is set aside. A quick list leaves out what was cut off for damage, which the log has copied again.
@@ -66,7 +68,7 @@ func (h Holder) Copies(_ context.Context, quick bool) ([]Copy, error) {
 	skipped, err := h.Log.SkippedLogs()
 	copies := []Copy{live}
 	for _, old := range skipped {
-		copies = append(copies, Copy{Folder: h.name(old.Dir), First: old.First, End: old.End.Size(), Root: old.End.Entries.Root()})
+		copies = append(copies, Copy{Folder: h.name(old.Dir), First: old.First, End: old.End.Size(), Root: old.End.Entries.Root(), Unmoved: !old.Moved})
 	}
 	if err != nil || quick {
 		return copies, err

@@ -101,12 +101,12 @@ func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*ta
 
 // EncodeCopy gives a copy's message.
 func EncodeCopy(c retention.Copy) *tallyv1.Copy {
-	return &tallyv1.Copy{Folder: c.Folder, First: c.First, End: c.End, Root: c.Root[:], Damaged: c.Damaged}
+	return &tallyv1.Copy{Folder: c.Folder, First: c.First, End: c.End, Root: c.Root[:], Damaged: c.Damaged, Unmoved: c.Unmoved}
 }
 
 // DecodeCopy is the reverse of EncodeCopy.
 func DecodeCopy(m *tallyv1.Copy) retention.Copy {
-	c := retention.Copy{Folder: m.GetFolder(), First: m.GetFirst(), End: m.GetEnd(), Damaged: m.GetDamaged()}
+	c := retention.Copy{Folder: m.GetFolder(), First: m.GetFirst(), End: m.GetEnd(), Damaged: m.GetDamaged(), Unmoved: m.GetUnmoved()}
 	copy(c.Root[:], m.GetRoot())
 	return c
 }

@@ -205,6 +205,9 @@ func (r Release) compare(ctx context.Context, h holder, q retention.Question) (*
 			return nil, err
 		case answer.Verdict == retention.Keep:
 			why := fmt.Sprintf("may have the last copy of entries from index %d up to %d, which two other voters do not hold: %s", q.From, answer.Next, answer.Why)
+			if q.Unmoved {
+				q.Folder, why = "", fmt.Sprintf("%s; keep the whole data folder, since %s gets its last files only once the log starts at index %d", why, q.Folder, q.End)
+			}
 			return &Kept{Folder: q.Folder, LastCopy: true, Why: why, givenUp: answer.GivenUp}, nil
 		case answer.Done && answer.Verdict == retention.Delete:
 			return nil, nil //nolint:nilnil // Nothing is to be kept.

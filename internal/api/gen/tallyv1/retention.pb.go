@@ -83,7 +83,9 @@ type Copy struct {
 	// The root of all entries before the end.
 	Root []byte `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	// It may go on past that end, where nothing can be compared.
-	Damaged       bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Some of its files still lie among the log's, so the folder alone does not have it.
+	Unmoved       bool `protobuf:"varint,6,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *Copy) GetRoot() []byte {
 func (x *Copy) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *Copy) GetUnmoved() bool {
+	if x != nil {
+		return x.Unmoved
 	}
 	return false
 }
@@ -690,13 +699,14 @@ var File_tally_v1_retention_proto protoreflect.FileDescriptor
 
 const file_tally_v1_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x18tally/v1/retention.proto\x12\btally.v1\"t\n" +
+	"\x18tally/v1/retention.proto\x12\btally.v1\"\x8e\x01\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x18\n" +
-	"\adamaged\x18\x05 \x01(\bR\adamaged\")\n" +
+	"\adamaged\x18\x05 \x01(\bR\adamaged\x12\x18\n" +
+	"\aunmoved\x18\x06 \x01(\bR\aunmoved\")\n" +
 	"\x11ListCopiesRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\"<\n" +
 	"\x12ListCopiesResponse\x12&\n" +
