@@ -3,4 +3,4 @@
 package backup
 
 // HandOver has nothing to do where there is no root.
-func HandOver(_, _ string) error { return nil }
+func (Restored) HandOver(_, _ string) error { return nil }

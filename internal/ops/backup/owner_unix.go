@@ -13,25 +13,30 @@ import (
 )
 
 // HandOver gives what a restore by root has written in a data folder to the node's user, who could not open it otherwise.
-// That is the folder's owner, or else the owner of the node's credential.
-func HandOver(data, credential string) error {
+// That is the folder's owner, or else the owner of the node's credential. One that was refused has made
+// at most the folder and its lock, and may have been given a folder that is no node's.
+func (r Restored) HandOver(data, credential string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
-	for _, path := range []string{data, credential} {
+	owned := []string{data}
+	if r.made || r.wrote {
+		owned = append(owned, credential)
+	}
+	for _, path := range owned {
 		info, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
 			return err
 		} else if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
-			return giveTo(data, int(owner.Uid), int(owner.Gid))
+			return r.giveTo(data, int(owner.Uid), int(owner.Gid))
 		}
 	}
 	return nil
 }
 
-func giveTo(data string, user, group int) error {
+func (r Restored) giveTo(data string, user, group int) error {
 	root, err := os.OpenRoot(data) // No link that the user has left may lead out of it.
 	if err != nil {
 		return err
@@ -40,7 +45,7 @@ func giveTo(data string, user, group int) error {
 	return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
-		} else if written := name == "." || name == store.LockName || name == store.RestoringName || belongs(name); !written && !strings.HasPrefix(name, store.SetAsideDir) {
+		} else if !r.mayHaveWritten(name) {
 			if entry.IsDir() {
 				return fs.SkipDir
 			}
@@ -52,4 +57,8 @@ func giveTo(data string, user, group int) error {
 		}
 		return root.Lchown(name, user, group)
 	})
+}
+
+func (r Restored) mayHaveWritten(name string) bool {
+	return name == "." || name == store.LockName || r.wrote && (name == store.RestoringName || belongs(name) || strings.HasPrefix(name, store.SetAsideDir))
 }

@@ -171,7 +171,7 @@ func (a *app) restore(command *cobra.Command, dir string, target backup.Target, 
 	r, err := backup.Restore(command.Context(), dir, target, progress)
 	_ = finish()
 	if !target.DryRun {
-		err = errors.Join(err, backup.HandOver(target.Data, credential))
+		err = errors.Join(err, r.HandOver(target.Data, credential))
 	}
 	if err != nil {
 		return backupError(err)
