@@ -40,6 +40,21 @@ func (to Target) keptIn(m Manifest) (string, error) {
 	if retention.Decide(retention.Evidence{Purpose: retention.Requested, Kind: to.oldKind(m), Archive: retention.Bytes}) == retention.Delete {
 		return "", nil
 	}
+	return to.newSetAside()
+}
+
+// keepUnread has a restore keep a log of whose entries it has only the voters' word.
+func (to Target) keepUnread(r *Restored) (err error) {
+	if r.Unread = r.KeptIn == ""; !r.Unread {
+		return nil
+	} else if r.KeptIn, err = to.newSetAside(); err != nil {
+		return err
+	}
+	return to.checkRoom(*r, 0)
+}
+
+func (to Target) newSetAside() (string, error) {
+	aside := filepath.Join(to.Data, store.SetAsideDir)
 	taken, err := to.FS.List(aside)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err

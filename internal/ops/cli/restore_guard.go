@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"tally/internal/net/pki"
@@ -32,13 +33,15 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 		"Start this voter as it is, and restore it once both others vote. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 }
 
-// heldByVoters returns the index from which two other voters have just read some entries.
+// heldByVoters is a restore's HeldFrom.
 func (a *app) heldByVoters(ctx context.Context, party config.Party, peers []string, membership verify.Membership, want retention.Wanted) (uint64, error) {
 	o := connection{Party: party}.operator()
 	defer o.Close()
 	membership = o.NewestMembership(ctx, membership, peers, a.timeout)
-	first, err := o.AwaitHolders(ctx, membership, party.Credentials.Identity().Name, want, a.timeout)
-	if first == retention.NoVoters {
+	first, err := o.AwaitClaims(ctx, membership, party.Credentials.Identity().Name, want, a.timeout)
+	if errors.Is(err, retention.ErrUnread) {
+		return first, err
+	} else if first == retention.NoVoters {
 		return 0, orUnavailable(fmt.Errorf("this node's log goes past the backup, and may hold the only copy of those entries, so nothing was changed: %w\n"+
 			"Restore it once two voters answer. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 	}
