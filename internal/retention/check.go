@@ -105,8 +105,8 @@ func (k *Keeper) checkInTurn() error {
 
 // reseal has a voter look for the newest seal. It covers all earlier packs, and without it the archive is no witness and cannot be audited.
 func (k *Keeper) reseal() error {
-	size := k.archived.Load()
-	if _, certified := k.log.Last(); !k.options.Voter || !certified || size == 0 || size < k.log.First() || size > k.log.Size() {
+	size := max(k.archived.Load(), packEnd(k.log.First())) // A snapshot is given only once the pack that it lies in is saved.
+	if _, certified := k.log.Last(); !k.options.Voter || !certified || size == 0 || size > k.log.Size() {
 		return nil
 	}
 	return k.current.Reseal(k.ctx, archiveSource{Store: k.log, keeper: k}, size)

@@ -208,3 +208,20 @@ func TestAnArchiveThatWasJustCopiedIsMadeDurable(t *testing.T) {
 	testkit.Must(t, retainAll(s))
 	rot([]byte("memo 1000")) // It fails unless the medium has that.
 }
+
+func TestAVoterThatHasSavedNothingSinceItsSnapshotSavesVanishedSealsAgain(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		o := h.retaining(disk.NewMem(), objects)
+		o.Voter = true
+		s := open(t, o)
+		testkit.Must(t, s.Install(h.anchor(4*pack+7), h.Handovers))
+		h.fill(t, s)
+		testkit.Must(t, errors.Join(os.RemoveAll(objects.objects("seals")[0]), retainAWhile(s)))
+		if sealed := logtest.Must(o.Archive.Newest(t.Context())); sealed.Anchor.Size() != 5*pack {
+			t.Fatalf("%d entries are sealed", sealed.Anchor.Size())
+		}
+	})
+}
