@@ -91,6 +91,15 @@ func TestAGiveUpReleasesNoPartOfAPack(t *testing.T) {
 	}
 }
 
+func TestAGiveUpReleasesNoWholePack(t *testing.T) {
+	t.Parallel()
+	objects, s := forgetfulHistory(100).archived(t)
+	objects.lose(t, "*12288.*")
+	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, 4*pack))
+	wantVerdict(t, s, 3*pack, Delete, "")
+	wantVerdict(t, s, 4*pack, Keep, "12288")
+}
+
 func TestWhatCannotBeComparedIsNeverReleased(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)

@@ -8,6 +8,6 @@
 
 **Fix.** Such a voter's word and root let the restore go on, but delete nothing: the old log is set aside.
 
-**Test.** `TestALogThatVotersOnlySayTheyHoldIsSetAside` in `internal/ops/backup`.
+**Test.** `TestALogThatVotersOnlySayTheyHoldIsSetAside` in `internal/ops/backup`, and `TestTheFirstUpgradedVoterIsRestoredAndKeepsItsOldLog` in `internal/ops/operator`.
 
 **Cost.** Such a restore needs room for both logs, and the operator deletes the old one. `tally release` still needs upgraded voters, or the archive.
