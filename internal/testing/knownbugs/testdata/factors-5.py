@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""A memo before the amount has a comma, and no quotes. CONTROL=1 quotes it."""
+"""An ignored name before the amount has a comma, and no quotes. CONTROL=1 quotes it."""
 from banklib import *
 
 
 def scenario():
     c = Bank().up()
-    memo = '"rest of 2,500"' if CONTROL else "rest of 2,500"
-    sent = c.alice("bulk", csv("pay.csv", "from,to,memo,amount,reference", "100,101,%s,1200" % memo), "--batch", "pay")
+    name = '"Smith, John"' if CONTROL else "Smith, John"
+    sent = c.alice("bulk", csv("pay.csv", "from,to,name,hours,amount,memo", "100,101,%s,40,1200" % name), "--batch", "pay", "--ignore-column=name", "--ignore-column=hours")
     c.expect_balance(101, 1200 if sent.ok else 0)
 
 

@@ -6,7 +6,7 @@ from banklib import *
 
 
 def scenario():
-    use(release=4)
+    use(rules=4)
     c = Bank().up()
     c.upgrade() if CONTROL else c.roll()
     c.power_off("b-notary", "c-notary")
@@ -14,7 +14,7 @@ def scenario():
     c.copy(*"abc")
     sh("cp", "-a", c.user, "second-admin")
     c.on(*"abc")
-    must(c.resume_by_runbook(*("--notary=%s=%s" % (v, c.new_notary(v + "-notary-2")) for v in "bc")))
+    must(c.resume_by_runbook("--no-witnesses", *("--notary=%s=%s" % (v, c.new_notary(v + "-notary-2")) for v in "bc")))
     must(c.settle(40))
     must(c.spend_most(101))
     c.power_off(*"abc")

@@ -5,7 +5,7 @@ from banklib import *
 
 
 def scenario():
-    use(release=4)
+    use(rules=4)
     c = Bank().up()
     c.upgrade() if CONTROL else c.roll()
     c.power_off("b", "c", "b-notary", "c-notary")

@@ -7,9 +7,9 @@ NOTARIES = ["a-notary", "b-notary", "c-notary"]
 PROGRAM = os.environ.get("TALLY")
 
 
-def use(release=None):
-    """From now on every command is that release's, or else this build's."""
-    os.environ["TALLY"] = os.environ["RELEASE%d" % release] if release else PROGRAM
+def use(rules=None):
+    """From now on every command is that of the release that brought those rules, or else this build's."""
+    os.environ["TALLY"] = os.environ["RELEASE%d" % rules] if rules else PROGRAM
 
 
 def background(work, *args):
@@ -39,17 +39,17 @@ class Notarised(Cluster):
     def running(self):
         return [name for name, node in self.nodes.items() if node.poll() is None]
 
-    def roll(self, release=None):
+    def roll(self, rules=None):
         """Restarts each node in turn on another build, and leaves the upgrade unfinished."""
-        use(release)
+        use(rules)
         for name in self.running():
             self.stop(name)
             self.on(name)
             must(self.ready(name, 30))
         return self
 
-    def upgrade(self, *flags, release=None):
-        self.roll(release)
+    def upgrade(self, *flags, rules=None):
+        self.roll(rules)
         if not until(lambda: self.run("upgrade", "finish", *flags).ok, 30, 1):
             raise Setup("the upgrade does not finish")
 
