@@ -37,6 +37,7 @@ The testers above read the changed tests of their groups. These are the ones tha
 | Two tests of giving a range up | They demanded that a last copy be deleted, and are turned round | Nothing checks that all nodes prune again, and some do not (coopers-4) |
 | The bounds on a learner's requests to the archive | They grew, since it now reads back what it prunes | Kept |
 | `TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther` | It runs without `retain` | A new test covers a node that prunes |
+| `TestLearnersThatIgnoreSignaturesFailALie` | Learners that ignore signatures now show no false entry, since none is attested. So the test plants the removal of that guard too | Its assertion is unchanged |
 | The checker's judge | Stricter on P3, and a little looser on the certificate of a proved history | Kept |
 
 Nobody has reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` by name: one case demanded [inventory-5](bugs/inventory-5.md), and now gives a total.
