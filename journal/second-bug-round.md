@@ -22,8 +22,24 @@ Each had written none of the code, and had up to half an hour on a very busy hos
 | coopers | What counts as a copy | coopers-2 to 5 | coopers-1, 6 |
 | factors | Payment files | factors-1, 2, 3, 8, 9, 10 | factors-4 to 7, 11, 12 |
 | ushers | One verified index, and readers | ushers-1 to 4 | ushers-5, 6 |
+| beadles | The voters' addresses and renewals, and the mends of masons', coopers' and sheriffs' finds | beadles-2, 3 | beadles-1 |
 
 So every group of fixes brought new bugs, which its own tests had not shown.
+
+No tester has tried these fixes on real processes: strain-2, refused-1, 2, 4, 5 and 6, drills-8, 9 and 10, electors-4, remitters-2, inventory-10, tellers-8, ci-2, tremors-1, heralds-1, herds-7, wardens-3, world-2,
+those of factors' finds, ushers-3 and 4, and beadles-2.
+
+## What the fixes cost
+
+`scenarios/steady.json`, at 40,000 commands/s, on a 32-core VM with no other work. The two commits ran in turn, three times each, and the host was busy in the first pair. Every command was saved.
+
+| ms, p50 / p99 | e0dc65d7 | 7b115527 |
+|---|---|---|
+| A read | 3.0 / 54, 1.5 / 12, 1.4 / 12 | 3.0 / 44, 1.6 / 35, 1.4 / 31 |
+| A read of one's own write | 54 / 114, 48 / 74, 49 / 75 | 54 / 101, 51 / 79, 50 / 76 |
+| The wait for a confirmed result | 9.5 / 20, 9.6 / 17, 9.6 / 16 | 9.5 / 19, 9.6 / 16, 9.6 / 16 |
+
+The slower reads are likely those of the newest entries, which a learner now shows only once they are confirmed. Each bug's file has its cost in availability.
 
 ## Fault tests that changed
 
@@ -37,7 +53,7 @@ The testers above read the changed tests of their groups. These are the ones tha
 | Two tests of giving a range up | They demanded that a last copy be deleted, and are turned round | Nothing checks that all nodes prune again, and some do not (coopers-4) |
 | The bounds on a learner's requests to the archive | They grew, since it now reads back what it prunes | Kept |
 | `TestAPackThatANodeCannotSaveKeepsItFromSavingNoOther` | It runs without `retain` | A new test covers a node that prunes |
-| `TestLearnersThatIgnoreSignaturesFailALie` | Learners that ignore signatures now show no false entry, since none is attested. So the test plants the removal of that guard too | Its assertion is unchanged |
+| `TestLearnersThatIgnoreSignaturesFailALie` | A balance now comes with the certificate of the attested state, so learners that ignore signatures show no forged one. The test plants the earlier choice of certificate too | Its assertion is unchanged. Not reviewed |
 | The checker's judge | Stricter on P3, and a little looser on the certificate of a proved history | Kept |
 
-Nobody has reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` by name: one case demanded [inventory-5](bugs/inventory-5.md), and now gives a total.
+Nobody has reviewed the later mends of tests: a8576cb0, and 8981556c, which also leaves the learners' reads out of one test's old record. Nor has anybody reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` by name: one case demanded [inventory-5](bugs/inventory-5.md), and now gives a total.

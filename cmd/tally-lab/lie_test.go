@@ -23,9 +23,9 @@ func TestLearnersThatIgnoreSignaturesFailALie(t *testing.T) {
 		planted := strings.Replace(string(logtest.Must(os.ReadFile(source))), "!ed25519.Verify(", `os.Args[1] != "learner" && !ed25519.Verify(`, 1)
 		replace[source] = write(t, filepath.Base(file), strings.Replace(planted, "import (", "import (\n\t\"os\"", 1))
 	}
-	// A learner also holds back what two voters have not attested, and would then show none of the false entries.
+	// A balance comes with the certificate of what two voters have attested, which is never the forged one. So have it take the newest.
 	gate := logtest.Must(filepath.Abs("../../internal/api/exposed.go"))
-	replace[gate] = write(t, "exposed.go", strings.Replace(string(logtest.Must(os.ReadFile(gate))), "if s.Voter != nil ||", "if true ||", 1))
+	replace[gate] = write(t, "exposed.go", strings.Replace(string(logtest.Must(os.ReadFile(gate))), "r.Replica.ViewBetween(c.Size, c.Size)", "r.newest", 1))
 	overlay := write(t, "overlay.json", string(logtest.Must(json.Marshal(map[string]any{"Replace": replace}))))
 	report := reportOf(t, 1, "run", write(t, "scenario.json", lyingRelays), "--dir", t.TempDir(), "--tally", build(t, "-overlay", overlay))
 	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise != "catch_up" && v.Promise != "recovery" }) {
