@@ -35,6 +35,7 @@ those of factors' finds, ushers-3 and 4, and beadles-2.
 
 | ms, p50 / p99 | e0dc65d7 | 7b115527 |
 |---|---|---|
+| A receipt, in three further pairs of runs. The host was busy in e0dc65d7's first two | 23 / 40, 23 / 42, 20 / 34 | 21 / 38, 21 / 36, 20 / 35 |
 | A read | 3.0 / 54, 1.5 / 12, 1.4 / 12 | 3.0 / 44, 1.6 / 35, 1.4 / 31 |
 | A read of one's own write | 54 / 114, 48 / 74, 49 / 75 | 54 / 101, 51 / 79, 50 / 76 |
 | The wait for a confirmed result | 9.5 / 20, 9.6 / 17, 9.6 / 16 | 9.5 / 19, 9.6 / 16, 9.6 / 16 |
