@@ -37,7 +37,7 @@ func (r *Reader) FindReference(ctx context.Context, submitter string, reference 
 			return a, err
 		}
 		if response.GetEntry() == nil {
-			_, a.value.Verified, err = r.certify(ctx, n, response, d.Freshness)
+			_, a.value.Verified, err = r.certifyPrefix(ctx, n, response, d.Freshness)
 			a.absent = absentReference(reference, response, a.value.Verified)
 			a.open = &claim{what: "that the reference is not found", text: response.GetStatus(), at: a.value.Verified, lasting: true}
 			return a, err

@@ -59,16 +59,27 @@ func (r *Reader) moveOn(from stay) stay {
 	return r.arrive()
 }
 
-// notePage leaves a node that has long given nothing but short pages. A learner could cut each to one movement.
+// paging is a stay, and by how many its short pages outnumber its whole ones.
+type paging struct {
+	stay
+	short int
+}
+
+// notePage leaves a node that has long given mostly short pages. A learner could cut each to one movement.
 func (r *Reader) notePage(short bool) {
-	switch since, here := r.shortPages.Load(), r.arrive(); {
-	case !short:
-		r.shortPages.Store(nil)
-	case since == nil || since.place != here.place:
-		r.shortPages.Store(&here)
-	case time.Since(since.began) > tailPatience:
-		r.shortPages.Store(new(r.moveOn(here)))
+	p := paging{stay: r.arrive()}
+	if before := r.shortPages.Load(); before != nil && before.place == p.place && before.short > 0 {
+		p = *before
 	}
+	if short {
+		p.short++
+	} else {
+		p.short--
+	}
+	if p.short > 0 && time.Since(p.began) > tailPatience {
+		p = paging{stay: r.moveOn(p.stay)}
+	}
+	r.shortPages.Store(&p)
 }
 
 // askHandovers learns what the first node to answer knows of the memberships, and returns that node's place.

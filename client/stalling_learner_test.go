@@ -94,6 +94,33 @@ func TestAStatementLeavesALearnerWhosePagesOverlap(t *testing.T) {
 	}
 }
 
+func TestAWalkThroughAHistoryLeavesALearnerThatCutsMostPages(t *testing.T) {
+	b := startBank(t)
+	const payments = 60
+	for range payments {
+		b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	}
+	fresh := client.Freshness{MinIndex: logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier)).Proved.Index}
+	pages := 0
+	l := (&liar{edit: func(m proto.Message) {
+		if _, is := m.(*tallyv1.GetHistoryResponse); is {
+			if pages++; pages%5 != 0 {
+				cutPage(m)
+			}
+		}
+	}}).serve(t, b.Cluster, "liar")
+	r, query := readerAt(t, b.Cluster, "alice", l.address, b.Voters[1].Address), client.HistoryQuery{Account: 10, Limit: 2}
+	for whole := 0; whole < 2; time.Sleep(time.Second / 2) { // as a long walk takes
+		page := logtest.Must(r.History(b.Context(), query, fresh))
+		if whole++; len(page.Movements) < query.Limit {
+			whole = 0
+		}
+		if query.Start = page.Next; query.Start == nil {
+			t.Fatal("it never had two whole pages in a row")
+		}
+	}
+}
+
 func TestAWalkThroughAHistoryLeavesALearnerThatCutsEachPage(t *testing.T) {
 	b := startBank(t)
 	const payments = 40
@@ -113,17 +140,26 @@ func TestAWalkThroughAHistoryLeavesALearnerThatCutsEachPage(t *testing.T) {
 }
 
 func TestATailLeavesALearnerThatDolesOutOldCertificates(t *testing.T) {
+	doleOutOldCertificates(t, 0, 5*time.Second, 8)
+}
+
+func TestATailLeavesALearnerThatReplaysAQuietTimeAtItsOwnPace(t *testing.T) {
+	doleOutOldCertificates(t, time.Second, time.Second, 30)
+}
+
+// doleOutOldCertificates keeps certificates of an idle log that are so far apart, and has a learner send a tail one after each pause.
+func doleOutOldCertificates(t *testing.T, apart, pause time.Duration, count int) {
 	c, learner, _ := withOverdraft(t)
 	admin := c.Client("admin", c.Voters[0])
 	var kept []*verify.Certificate
-	c.Await(func() error { // They last for over half a minute.
+	c.Await(func() error {
 		switch next, n := logtest.Must(admin.Certificate(c.Context(), client.Freshness{})), len(kept); {
 		case n == 0 || next.Size != kept[0].Size:
 			kept = []*verify.Certificate{next}
-		case next.Tail != kept[n-1].Tail:
+		case next.Tail != kept[n-1].Tail && next.Time-kept[n-1].Time >= apart.Milliseconds():
 			kept = append(kept, next)
 		}
-		if len(kept) < 8 {
+		if len(kept) < count {
 			return errors.New("the log has not been idle for long")
 		}
 		return nil
@@ -136,7 +172,7 @@ func TestATailLeavesALearnerThatDolesOutOldCertificates(t *testing.T) {
 		ask: func(m *tallyv1.TailRequest) { m.Until = nil },
 		answer: func(m *tallyv1.TailResponse) {
 			if at := int(sent.Add(1)) - 1; at < len(kept) {
-				time.Sleep(5 * time.Second)
+				time.Sleep(pause)
 				proto.Reset(m)
 				m.Certificate = string(kept[at].Note())
 			} else {

@@ -12,6 +12,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func TestEqualAnswersOfTwoIndexesAreNoAgreement(t *testing.T) {
@@ -76,5 +77,23 @@ func TestAMovementThatIsHiddenOnOneNodesWordSaysSo(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+func TestAnEntryHasTheIndexThatItsNodeStatesOnlyIfItsRootIsProved(t *testing.T) {
+	b := startBank(t)
+	voter := b.Client("admin", b.Voters[0])
+	earlier := logtest.Must(voter.Certificate(b.Context(), barrier))
+	b.book(voter, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	for name, root := range map[string]verify.Hash{"true": earlier.Root, "false": {1}} {
+		l := &liar{edit: func(m proto.Message) {
+			if answer, is := m.(*tallyv1.ProveResultResponse); is {
+				answer.Verified = &tallyv1.Verified{Index: earlier.Size, LogTimeMs: earlier.Time, Root: root[:]}
+			}
+		}}
+		found, err := readerWith(b, "admin", noVoters, l.serve(t, b.Cluster, name).address).Entry(b.Context(), 0, client.Freshness{})
+		if root == earlier.Root && (err != nil || found.Verified.Index != earlier.Size) || root != earlier.Root && !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("with a %s root of %d entries: %+v, %v", name, earlier.Size, found.Verified, err)
+		}
 	}
 }

@@ -46,6 +46,7 @@ type reading struct {
 type demand struct {
 	replica.Freshness
 	unproved bool // it need not be confirmed
+	toEnd    bool // it asks how far the log goes, so a voter holds nothing back
 }
 
 func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
@@ -71,7 +72,7 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 	if r.newest, err = s.Replica.Fresh(ctx, fresh.Freshness); err != nil {
 		return r, s.notFresh(ctx, err)
 	}
-	if r.floor = max(s.shown.floor(r.newest), fresh.MinSize); fresh.Barrier {
+	if r.floor = max(s.shown.floor(r.newest), fresh.MinSize); fresh.Barrier || fresh.toEnd && s.Voter != nil {
 		r.floor = r.newest.Size
 	}
 	r.caller.Name = verify.Owner(r.caller.Name) // Each credential of an owner reads all that is the owner's.

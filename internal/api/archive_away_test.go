@@ -2,8 +2,12 @@ package api_test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"tally/client"
 	testkit "tally/internal/testing/kit"
@@ -44,5 +48,49 @@ func TestADormantAccountIsFollowedWhileTheArchiveIsAway(t *testing.T) {
 	}
 	if past, err := admin.BalanceAt(c.Context(), 2, client.Point{Index: paid}); err != nil || past.Balance != 5 {
 		t.Errorf("%+v: %v", past, err)
+	}
+}
+
+func TestALostPackHidesNoStatementOfAnEarlierPeriod(t *testing.T) {
+	t.Parallel()
+	const pack = 4096
+	c, archive := startPruningAfter(t, 10*time.Second) // A node's index answers for as long as it has the ids.
+	admin := c.Client("admin")
+	book := func(command ledger.Command) uint64 { return logtest.Must(admin.Book(c.Context(), command, "")).Index }
+	book(ledger.Open{Account: 1, Issuing: true})
+	book(ledger.Open{Account: 2, Amount: 5, From: 1})
+	until := time.Now().Add(time.Second)
+	logtest.Must(admin.BalanceAt(c.Context(), 2, client.Point{Time: until})) // It waits until the log is past that time.
+	next := book(ledger.Transfer{From: 1, To: 2, Amount: 1})
+	c.Fill(pack, 0)
+	lost := book(ledger.Transfer{From: 1, To: 2, Amount: 1}) / pack * pack
+	for range 35 { // The index goes in large parts.
+		c.Fill(2000, 0)
+	}
+	filled := logtest.Must(admin.Certificate(c.Context(), client.Freshness{Barrier: true}))
+	c.Await(func() error {
+		if c.Fill(1, 0); logtest.Must(admin.Certificate(c.Context(), client.Freshness{})).Forgotten <= filled.Time {
+			return errors.New("the voters still have the ids")
+		}
+		return nil
+	})
+	c.Prune(filled.Size+pack, c.Voters...)
+	for _, n := range c.Voters {
+		n.Stop()
+	}
+	for _, path := range logtest.Must(filepath.Glob(filepath.Join(archive, "*", "packs", "*", fmt.Sprintf("%020d.*", lost)))) {
+		testkit.Must(t, os.Remove(path))
+	}
+	for _, n := range c.Voters {
+		n.Start()
+	}
+	c.Fill(1, 0)
+	if _, err := admin.Entry(c.Context(), lost, client.Freshness{}); err == nil {
+		t.Fatal("the pack is not lost")
+	}
+	for _, end := range []client.Point{{Index: next}, {Time: until}} {
+		if s, err := admin.Statement(c.Context(), client.StatementQuery{Account: 2, Until: &end}, client.Freshness{}, nil); err != nil || s.Closing != 5 {
+			t.Errorf("until %v: %+v, %v", end, s, err)
+		}
 	}
 }

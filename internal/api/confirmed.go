@@ -39,8 +39,8 @@ func hasAttestations(v *replica.View) bool { return v.Facts.Rules() >= verify.Fo
 func (r reading) confirms() bool { return !r.fresh.unproved && hasAttestations(r.newest) }
 
 // readsConfirmedRows is true even of an unproved read while the node holds back its newest state.
-func (r reading) readsConfirmedRows(ctx context.Context, prove proving) bool {
-	return r.attests(prove) || r.confirms() || r.heldAt(ctx, r.newest) < r.newest.Size
+func (r reading) readsConfirmedRows(ctx context.Context, prove proving, least uint64) bool {
+	return r.attests(prove) || r.confirms() || r.staysBehind(ctx, least)
 }
 
 // attests reports whether the read gets attestations.

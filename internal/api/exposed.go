@@ -16,7 +16,11 @@ import (
 //
 // Rows are read from confirmed state, which trails the log. A node that has shown more of its log than is confirmed
 // can answer no balance until the confirmation comes, and one that is cut off never gets it.
-// So a learner holds back the end of its log until that is confirmed. A voter cannot, since a receipt does not wait.
+// So a node holds back the end of its log until that is confirmed. A read that needs more waits on a learner.
+// A voter shows it at once, as it does for a receipt: it may be the only node that has those entries.
+
+// blockPatience is how long after its last block a learner expects that block's confirmation.
+const blockPatience = 500 * time.Millisecond
 
 // shown is the largest verified index that an answer or a receipt of this process has had.
 type shown struct{ size atomic.Uint64 }
@@ -55,7 +59,7 @@ func (r reading) size() uint64 {
 
 // heldAt is how much of the newest view may be shown with no wait.
 func (s *Server) heldAt(ctx context.Context, newest *replica.View) uint64 {
-	if s.Voter != nil || !s.runsLedger || !hasAttestations(newest) {
+	if !s.runsLedger || !hasAttestations(newest) {
 		return newest.Size
 	}
 	c, err := s.Replica.ConfirmedRows(ctx, 0)
@@ -63,7 +67,11 @@ func (s *Server) heldAt(ctx context.Context, newest *replica.View) uint64 {
 		return newest.Size
 	}
 	defer c.Release()
-	return min(max(c.Size, s.shown.floor(newest)), newest.Size)
+	floor := s.shown.floor(newest)
+	if s.Voter != nil && floor > c.Size { // Its balances already wait.
+		return newest.Size
+	}
+	return min(max(c.Size, floor), newest.Size)
 }
 
 // needs is the shortest prefix that the read may be answered from, given the log time of the one at hand.
@@ -75,14 +83,35 @@ func (r reading) needs(least uint64, logTime int64) uint64 {
 	return max(least, r.floor)
 }
 
-// exposeLog has the reading answer from a view of at least so many entries, which the node must have verified.
+// exposeLog has the reading answer for at least so many entries, which the node must have verified.
 func (r *reading) exposeLog(ctx context.Context, least uint64) error {
-	if r.view != nil && r.confirmed == nil && r.view.Size >= least {
+	if r.view != nil && r.size() >= least {
 		return nil
 	}
 	held := r.heldAt(ctx, r.newest)
 	atHand := r.Replica.ViewBetween(0, held)
-	return r.exposeView(ctx, r.Replica.ViewBetween(r.needs(least, atHand.Time), held))
+	least = r.needs(least, atHand.Time)
+	v := r.Replica.ViewBetween(least, held)
+	if least <= held && held < v.Size {
+		return r.exposeWithin(ctx, v, least)
+	}
+	return r.exposeView(ctx, v)
+}
+
+// exposeWithin is for a confirmed state that is enough, but ends inside the block v.
+// An answer is simplest at the size of its certificate, so the state's is stated only if the block stays unconfirmed.
+func (r *reading) exposeWithin(ctx context.Context, v *replica.View, least uint64) error {
+	soon, cancel := context.WithTimeout(ctx, blockPatience-max(0, time.Since(time.UnixMilli(v.Time))))
+	defer cancel()
+	if err := r.exposeView(soon, v); err == nil || framedrpc.IsQuick(ctx) {
+		return err
+	}
+	c, err := r.awaitRows(ctx, least)
+	if err == nil {
+		r.answerFor(c)
+		c.Release()
+	}
+	return err
 }
 
 // exposeEntry has the reading reach an entry if the node holds it, so that one which is held back is not called missing.
@@ -97,18 +126,39 @@ func (r *reading) exposeEntry(ctx context.Context, index uint64) error {
 func (r *reading) exposeQueried(ctx context.Context) error { return r.exposeView(ctx, r.newest) }
 
 func (r *reading) exposeView(ctx context.Context, v *replica.View) error {
-	if v.Size > r.heldAt(ctx, v) {
-		c, err := r.awaitRows(ctx, v.Size)
-		if err != nil {
+	if r.Voter == nil {
+		if err := r.awaitShown(ctx, v); err != nil {
 			return err
 		}
-		c.Release()
 	}
 	r.view, r.confirmed = v, nil
 	return nil
 }
 
-// exposeIndex is exposeLog for an answer with no certificate, which need not show more than is confirmed even on a voter.
+// awaitShown waits until a view is no longer held back.
+func (r reading) awaitShown(ctx context.Context, v *replica.View) error {
+	if v.Size <= r.heldAt(ctx, v) {
+		return nil
+	}
+	c, err := r.awaitRows(ctx, v.Size)
+	if err == nil {
+		c.Release()
+	}
+	return err
+}
+
+// staysBehind reports whether a read that would take the newest state is given the confirmed one.
+func (r reading) staysBehind(ctx context.Context, least uint64) bool {
+	held := r.heldAt(ctx, r.newest)
+	return held < r.newest.Size && (r.Voter == nil || held >= r.needs(r.rowsFrom(least), r.Replica.ViewBetween(0, held).EntryTime))
+}
+
+// rowsFrom raises a size past any state under earlier rules, which may lack the tables.
+func (r reading) rowsFrom(least uint64) uint64 {
+	return max(least, r.newest.Facts.Changed(verify.FactRules), 1)
+}
+
+// exposeIndex is exposeLog for an answer with no certificate, which need not end a block.
 func (r *reading) exposeIndex(ctx context.Context, least uint64) error {
 	if c, err := r.Replica.ConfirmedRows(ctx, 0); err == nil {
 		defer c.Release()
@@ -122,7 +172,7 @@ func (r *reading) exposeIndex(ctx context.Context, least uint64) error {
 
 // exposeRows returns the newest confirmed state that is as fresh as the read asks, and has the reading answer for that. The caller releases it.
 func (r *reading) exposeRows(ctx context.Context, least uint64) (*replica.Confirmed, error) {
-	least = max(least, r.newest.Facts.Changed(verify.FactRules), 1) // A state under earlier rules may lack the tables.
+	least = r.rowsFrom(least)
 	logTime := r.newest.Time
 	c, err := r.Replica.ConfirmedRows(ctx, 0)
 	if err == nil {

@@ -75,7 +75,7 @@ func (s *Server) GetMandate(ctx context.Context, request *tallyv1.GetMandateRequ
 func readKeyed[A ledger.Answers](ctx context.Context, r *reading, attest bool, query []byte, fromRows func(*rowReader) (A, bool, error)) (
 	answer A, found bool, _ *tallyv1.KeyProof, _ error,
 ) {
-	if r.readsConfirmedRows(ctx, attestOr(attest, proveNothing)) {
+	if r.readsConfirmedRows(ctx, attestOr(attest, proveNothing), 0) {
 		c, err := r.exposeRows(ctx, 0)
 		if err != nil {
 			return answer, false, nil, err

@@ -16,6 +16,8 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 	"connectrpc.com/connect/v2/connectproto"
 	"connectrpc.com/grpcreflect/v2"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
@@ -37,12 +39,11 @@ func Mount(mux *http.ServeMux, rpc *connect.Server) {
 	)
 }
 
-// plainDigits holds the numbers of a ledger command in JSON to the rule of a bulk file.
+// plainDigits holds the accounts and amounts of the ledger's requests in JSON to the rule of a bulk file.
 type plainDigits struct{ connect.Codec }
 
 func (p plainDigits) UnmarshalRead(ctx context.Context, source io.Reader, message any) error {
-	switch message.(type) {
-	case *tallyv1.LedgerCommand, *tallyv1.OpenRequest, *tallyv1.TransferRequest:
+	if m, is := message.(proto.Message); is && ofLedger(m.ProtoReflect().Descriptor().ParentFile()) {
 		text, err := io.ReadAll(source)
 		if err := cmp.Or(err, ledgerfields.CheckDigits(text)); err != nil {
 			return err
@@ -50,6 +51,10 @@ func (p plainDigits) UnmarshalRead(ctx context.Context, source io.Reader, messag
 		source = bytes.NewBuffer(text)
 	}
 	return p.Codec.UnmarshalRead(ctx, source, message)
+}
+
+func ofLedger(file protoreflect.FileDescriptor) bool {
+	return file == tallyv1.File_tally_v1_ledger_proto || file == tallyv1.File_tally_v1_ledger_command_proto
 }
 
 // plainMux also serves each stream of answers to callers that post plain JSON, such as curl, a line for each answer.

@@ -13,7 +13,9 @@ import (
 
 // GetCertificate implements LogService.
 func (s *Server) GetCertificate(ctx context.Context, request *tallyv1.GetCertificateRequest) (*tallyv1.GetCertificateResponse, error) {
-	r, err := s.beginProof(ctx, readsHeads, freshness(request.GetFreshness()))
+	fresh := freshness(request.GetFreshness())
+	fresh.toEnd = true
+	r, err := s.beginProof(ctx, readsHeads, fresh)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +47,7 @@ func (s *Server) GetEntry(ctx context.Context, request *tallyv1.GetEntryRequest)
 
 // entry returns the entry at an index with its proofs, or nil if the node lacks it. It may move the reading on.
 func (r *reading) entry(ctx context.Context, index uint64, attachment bool, prove proving) (*tallyv1.Entry, evidence, error) {
-	if err := r.exposeEntry(ctx, index); err != nil || index >= r.view.Size {
+	if err := r.exposeEntry(ctx, index); err != nil || index >= r.size() {
 		return nil, evidence{}, err
 	}
 	same := r.Replica.SameState()
@@ -101,7 +103,7 @@ func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclu
 		return nil, err
 	}
 	response, index := &tallyv1.ProveInclusionResponse{Verified: r.verified(), Certificate: r.note()}, request.GetIndex()
-	if index >= r.view.Size {
+	if index >= r.size() {
 		return response, nil
 	}
 	if !r.caller.ReadsAll {
@@ -118,7 +120,7 @@ func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclu
 // ProveConsistency implements LogService.
 func (s *Server) ProveConsistency(ctx context.Context, request *tallyv1.ProveConsistencyRequest) (*tallyv1.ProveConsistencyResponse, error) {
 	fresh, old := freshness(request.GetFreshness()), request.GetOldSize()
-	fresh.MinSize = max(fresh.MinSize, old)
+	fresh.MinSize, fresh.toEnd = max(fresh.MinSize, old), true
 	r, err := s.beginProof(ctx, readsHeads, fresh)
 	if err != nil {
 		return nil, err

@@ -39,8 +39,12 @@ func TestAVoterSaysThatASlowRequestIsArriving(t *testing.T) {
 }
 
 func startPruning(t *testing.T) (c *testcluster.Cluster, archive string) {
+	return startPruningAfter(t, time.Hour)
+}
+
+func startPruningAfter(t *testing.T, horizon time.Duration) (c *testcluster.Cluster, archive string) {
 	archive = t.TempDir()
-	c = testcluster.New(t, testcluster.Options{Horizon: time.Hour, Args: []string{"--archive", archive, "--retain", "1MiB"}})
+	c = testcluster.New(t, testcluster.Options{Horizon: horizon, Args: []string{"--archive", archive, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", archive, "--genesis", filepath.Join(c.Dir, "genesis.json"))
 	for _, n := range c.Voters {
 		n.Start()

@@ -41,14 +41,14 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 		if err := ctx.Err(); err != nil { // A caller that has closed its half of the connection can still be written to.
 			return err
 		}
-		r, err := s.beginProof(ctx, readsAll, demand{})
+		r, err := s.beginProof(ctx, readsAll, demand{toEnd: request.GetUnproved()})
 		if err != nil || next >= until {
 			return err
 		}
 		response := &tallyv1.TailResponse{Verified: r.verified(), Certificate: r.note(), First: next}
 		first := next
-		if next < r.view.Size {
-			if next, err = r.fillBatch(ctx, request, response, min(until, r.view.Size)); err != nil {
+		if next < r.size() {
+			if next, err = r.fillBatch(ctx, request, response, min(until, r.size())); err != nil {
 				return err
 			}
 		}
@@ -74,8 +74,8 @@ func (r reading) awaitMore(ctx context.Context, index uint64, within time.Durati
 		_, err := r.Replica.Wait(ctx, max(index, index+1)) // index may be the largest number
 		return err == nil
 	}
-	if index >= r.view.Size { // Its block is held back.
-		return r.exposeEntry(ctx, index) == nil
+	if index >= r.size() { // Its block is held back.
+		return r.awaitShown(ctx, r.Replica.ViewBetween(index+1, index+1)) == nil
 	}
 	if proved, err := r.Replica.Proved(); err == nil {
 		proved.Release()

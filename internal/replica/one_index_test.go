@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -185,5 +186,63 @@ func TestAStateThatEndsInsideABlockHasTheLogTimeOfTheBlockBefore(t *testing.T) {
 	ctx := pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader})
 	if at := logtest.Must(staleReads["balance"](ctx, s.api)).GetVerified(); at.GetLogTimeMs() < before.Time {
 		t.Errorf("after the log time %d it states %v", before.Time, at)
+	}
+}
+
+func TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog(t *testing.T) {
+	s := newServing(t)
+	s.learner.cutOff = true
+	s.pay()
+	confirmed := s.size()
+	s.attest()
+	s.pay()
+	last := s.log.Blocks[len(s.log.Blocks)-2:] // The feed leaves out the certificate between them.
+	logtest.Must(s.learner.Accept(verify.Block{First: last[0].First, Runs: slices.Concat(last[0].Runs, last[1].Runs), Certificate: last[1].Certificate, Order: last[1].Order}, nil))
+	logtest.Must(s.learner.ConfirmedRows(t.Context(), confirmed)).Release()
+	if err := s.ask("balance", staleReads["balance"]); err != nil {
+		t.Fatal(err)
+	}
+	s.answersAllAt(confirmed)
+	if s.ask("last entry", call((*api.Server).GetEntry, &tallyv1.GetEntryRequest{Index: confirmed, Freshness: unproved})) == nil {
+		t.Error("it gave an entry past its verified index")
+	}
+}
+
+// idleVoter makes an API a voter's, for reads alone.
+type idleVoter struct{ api.Voter }
+
+func (idleVoter) OnFitness(func()) {}
+
+func TestALoneVoterKeepsItsBalancesUntilItIsAskedForItsLogsEnd(t *testing.T) {
+	for name, toEnd := range map[string]func(end uint64) read{
+		"certificate": func(uint64) read { return staleReads["certificate"] },
+		"consistency": func(uint64) read { return staleReads["consistency"] },
+		"last entry": func(end uint64) read {
+			return call((*api.Server).GetEntry, &tallyv1.GetEntryRequest{Index: end - 1, Freshness: unproved})
+		},
+		"last balance": func(end uint64) read {
+			return call((*api.Server).GetBalance, &tallyv1.GetBalanceRequest{Account: paidAccount, Freshness: &tallyv1.Freshness{Unproved: true, MinIndex: end}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newServing(t)
+			s.api = api.New(api.Config{Replica: s.a.Replica, Voter: idleVoter{}})
+			confirmed := s.size()
+			s.pay()
+			for name, r := range staleReads {
+				if name == "certificate" || name == "consistency" {
+					continue
+				}
+				if err := s.ask(name, r); err != nil || s.index != confirmed {
+					t.Fatalf("the %s is of index %d, want %d: %v", name, s.index, confirmed, err)
+				}
+			}
+			if err := s.ask(name, toEnd(s.size())); err != nil || s.index != s.size() {
+				t.Fatalf("the %s is of index %d, want %d: %v", name, s.index, s.size(), err)
+			}
+			if err := s.ask("unproved balance", staleReads["unproved balance"]); err != nil {
+				t.Errorf("after the %s it has no balance at all: %v", name, err)
+			}
+		})
 	}
 }
