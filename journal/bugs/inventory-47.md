@@ -11,7 +11,6 @@
   - A learner shows an entry only with the attestation of its rows, which voters make about every 32 ms. That also delays its barriers and unproved tails. Not measured.
   - A learner that is cut off past its last attestation refuses those last entries and a `Query`, even with `unproved`.
   - A learner skips some certificates, so its confirmed state may end inside a block: 11 of 191 histories did in one run of the checker.
-    Once it has given a balance there, reads of its log wait for the next attestation. If it is cut off just then, it gives balances and histories, and refuses entries, certificates and tails.
-    Attesting only at the ends of the feed's blocks would end that.
+    Once it has given a balance there, reads of its log wait for the next attestation, for half a second at most: [ushers-2](ushers-2.md).
   - A lone voter that has shown its log's end refuses proved balances until that is confirmed, as it did after a receipt.
 - **Left.** `tally status` counts a learner's whole log. Before rules 4 the Go client proves a balance at a state hash, and states that index.
