@@ -35,4 +35,5 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | e0dc65d7 | Failed | [ci-3](bugs/ci-3.md) |
 | 62022232 | Failed in 1,809 s, beside eight other jobs and at a load of up to 510 on 32 cores | Two client tests booked a reference's text twice, which version 5 refuses; they now run under version 4. Three tests of the command met a bug in the fix of liars-8 (mended in c0769b3e). A successor's test met the fourth way of [masons-3](bugs/masons-3.md). `TestALearnerStaysStaleUntilASnapshotIsProvedToContinueItsLog`, and eleven tests under the race detector, ran out of time or lost connections, with no race reported. Starvation is their likely cause, and not a proved one |
 | 7b115527 | Failed in about 23 minutes, on a quieter host | `TestLearnersThatIgnoreSignaturesFailALie` alone: since a node has one index, its planted fault no longer showed a forged certificate ([changed tests](second-bug-round.md#fault-tests-that-changed)). The tests that had run out of time passed |
-| 8cfc4887 | Failed | `TestADiskIsKeptWhileItsNodeDoesNotSeeTheArchive`, which is new, moved the archive under running voters. By reading, a write that was under way made its folder again on the bare mount point, and `release` then kept that disk, as it should. The test now stops the voters for the move, with the same assertions, and passed 40 of 40 runs. Nobody has reviewed that change, and no full run has followed it |
+| 8cfc4887 | Failed | `TestADiskIsKeptWhileItsNodeDoesNotSeeTheArchive`, which is new, moved the archive under running voters. By reading, a write that was under way made its folder again on the bare mount point, and `release` then kept that disk, as it should. The test now stops the voters for the move, with the same assertions, and passed 40 of 40 runs. |
+| 48a8dd1d | Passed in 1,254 s, and landed | |
