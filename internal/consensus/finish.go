@@ -15,6 +15,9 @@ type Unfinished struct {
 	Votes
 	// Runs are those slots' entries, less a membership entry at the end, which needs its own certificate (R8).
 	Runs []verify.Run
+	// Left counts entries that the journal has no slot for, or at least one for each batch that a vote names and it lacks.
+	// In a journal that has lost records, they may have been signed.
+	Left uint64
 }
 
 // Finish replays a journal as a start does. It needs only the Trust, Order, IDs and Verify of cfg.
@@ -41,5 +44,51 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 		}
 		u.Tails, u.Runs = append(u.Tails, l.tail), append(u.Runs, runs...)
 	}
+	u.Left = c.countLeft(c.linkAt(len(c.chain)).order)
 	return u, nil
+}
+
+func (c *Core) countLeft(top order) (left uint64) {
+	named, laterTerm := top.lanes, false
+	for at, s := range c.slots {
+		if v := s.likely(); v != nil && at.Term == top.next.Term {
+			named = widest(named, v.Cut)
+		} else if v != nil && at.Term > top.next.Term {
+			laterTerm = true
+		}
+	}
+	for i, boot := range top.plan.Boots {
+		for n := top.lanes[i] + 1; c.lane(boot).batches[n] != nil; n++ {
+			named[i] = max(named[i], n)
+		}
+		left += named[i] - top.lanes[i]
+		for n, b := range c.lane(boot).batches {
+			if top.lanes[i] < n && n <= named[i] {
+				left += uint64(b.Run.Len()) - 1
+			}
+		}
+	}
+	if laterTerm {
+		return max(left, 1)
+	}
+	return left
+}
+
+// BearingOn returns a filter for a log's ids, in order. Finish gives the same with only those that pass:
+// the ids that the records repeat, and one for each step of the forgotten boundary.
+func BearingOn(records []Record) func(verify.ID) bool {
+	repeated, steps := map[verify.ID]bool{}, map[int64]bool{}
+	for _, r := range records {
+		if b, ok := r.(*Batch); ok {
+			for i := range b.Run.Len() {
+				repeated[b.Run.ID(i)] = true
+			}
+		}
+	}
+	return func(id verify.ID) bool {
+		step := id.Time() >> bucketShift
+		first := !steps[step]
+		steps[step] = true
+		return first || repeated[id]
+	}
 }

@@ -41,7 +41,12 @@ func (j Journal) Lost() bool { return consensus.LastStamp(j.records).AfterLoss !
 
 // Finish returns what the records add to the stored log, which trust and order describe.
 func (j Journal) Finish(trust verify.Trust, order []byte) (consensus.Unfinished, error) {
-	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: (&session{store: j.store}).storedIDs, Verify: isSigned}, j.records)
+	return Finish(j.records, trust, order, (&session{store: j.store}).storedIDs)
+}
+
+// Finish returns what a voter's records add to any log that has some ids.
+func Finish(records []consensus.Record, trust verify.Trust, order []byte, ids func(after int64, each func(verify.ID, uint64)) error) (consensus.Unfinished, error) {
+	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: ids, Verify: isSigned}, records)
 }
 
 const (

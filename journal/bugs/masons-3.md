@@ -8,8 +8,12 @@
 
 **Fix.** Repairs also ask the learners that have called the voter. A fence file has the size that the node's mark shows, and `found` demands `--give-up` for less. `fence` mends from the archive. A fourth way showed in a test under load: a pruned learner with a later certificate of equal size was preferred to a whole voter.
 
-**Still open.** The sound entries past recent damage stay in `set-aside/`, and no tool carries them into a successor. After a reboot has taken the mark, `found` only warns of them.
+**Second fix.** That left the sound entries and votes past recent damage in `set-aside/`. Now `fence` reads such folders on past the damage, by the records' checksums, and puts their blocks and journal in its file. `found` joins them to the other survivors' entries, and the certificates prove the result. A block whose own record is gone is rebuilt from the votes. The last votes are replayed by the voter's own code, with the ids that bear on them. What stays out is owed, mark or no mark.
 
-**Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth.
+Mending the voter's log in `fence` was not possible, since the other survivors are stopped then.
 
-**Cost.** None.
+**What is left.** Damage that takes a voter's last votes whole, with their batches and with nothing sound after them, leaves no trace once a reboot has taken the mark. `found` then only says that the log's end was damaged.
+
+**Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth. For the second fix, see `remains_test.go` in `internal/ops/successor`, which also damages one log in 100 places in turn.
+
+**Cost.** A fence file grows by up to 5.6 MB of ids, and by what was set aside past the log's end.

@@ -211,7 +211,7 @@ func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
 	err := s.checkContinues(ctx, e.frontier)
 	if err == nil { // What comes before a damaged entry is still proved.
 		err = s.each(ctx, from, s.Anchor.Size(), func(record archive.Record) error {
-			e.frontier.Push(record.Entry.Leaf())
+			e.push(record.Entry)
 			e.rules = max(e.rules, rulesIn(changesOf(record.Entry, record.Result)))
 			return nil
 		})

@@ -1,11 +1,14 @@
 package successor_test
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"tally/client"
 	"tally/internal/ops/successor"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -70,7 +73,9 @@ func TestFoundDropsNothingUnaskedThatASurvivorHasServed(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Learners: 1})
 	a := d.Voters[0]
-	d.rotBehindAPayment((*testcluster.Node).Kill)
+	payment, _ := d.rotBehindAPayment((*testcluster.Node).Kill)
+	file, raw := logFile(a)
+	testkit.Must(t, os.Truncate(file, int64(bytes.Index(raw, payment.ID[:]))))
 	d.files = []string{filepath.Join(t.TempDir(), "a.json")}
 	d.MustRun("successor", "fence", d.files[0], "--config", a.Dir, "--mark-dir", a.MarkDir)
 	d.fence(d.Learners[0])

@@ -13,7 +13,7 @@ import (
 var ErrWouldDrop = errors.New("the successor would drop entries")
 
 // estate is the longest log that the survivors and the archive give together. It is the source's log, and then
-// the archive's entries and those of the survivors' stretches, which take turns where the archive is damaged.
+// the archive's entries and those of the survivors' stretches and remains, which take turns where one is damaged.
 type estate struct {
 	source Survivor     // zero if the whole log is carried
 	trust  verify.Trust // at the end of the source's log
@@ -23,6 +23,8 @@ type estate struct {
 	// A thin source lends only its snapshot, so the rest of its stretch is carried too.
 	thinSource    *held
 	afterSnapshot []taken
+
+	mendings []*mending
 
 	reads []read
 	extra []taken // from the stretches; the archive has those between them
@@ -81,6 +83,9 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := e.beginMending(r.Survivors); err != nil {
+		return nil, err
+	}
 	e.noteLost(l, r)
 	e.salvage = e.salvageFrom(ctx, r)
 	if e.thinSource != nil {
@@ -97,12 +102,13 @@ func gather(ctx context.Context, l lineage, r Request) (*estate, error) {
 		for _, h := range stretches {
 			e.takeCertified(h, stretches)
 		}
-		if size == e.frontier.Size() {
+		if stretches = e.takeRemains(stretches); size == e.frontier.Size() {
 			if err := e.takeUnsealed(ctx, r, stretches); err != nil {
 				return nil, err
 			}
 		}
 	}
+	stretches = e.replayRemains(stretches)
 	e.proved = e.frontier.Size()
 	for _, h := range stretches {
 		e.noteCertificates(h)
@@ -130,9 +136,16 @@ func compareTails(a, b verify.Tail) int {
 	return 0
 }
 
+func (e *estate) push(entry verify.Entry) {
+	if entry.Kind.FromClient() {
+		e.noteID(entry.ID, e.frontier.Size())
+	}
+	e.frontier.Push(entry.Leaf())
+}
+
 func (e *estate) take(entry verify.Entry, from *held) {
 	e.extra = append(e.extra, taken{entry, e.frontier.Size()})
-	e.frontier.Push(entry.Leaf())
+	e.push(entry)
 	if from.name != e.source.Name && !slices.Contains(e.givers, from.name) {
 		e.givers = append(e.givers, from.name)
 	}
@@ -162,6 +175,11 @@ func (e *estate) complete(entry verify.Entry, index uint64, all []*held) (_ veri
 	for i := 0; i < len(all) && entry.Withheld != nil; i++ {
 		if h := all[i]; h.First <= index && index < h.end() && h.entries[index-h.First].Leaf() == entry.Leaf() {
 			entry = h.entries[index-h.First]
+		}
+	}
+	for i := 0; i < len(e.mendings) && entry.Withheld != nil; i++ {
+		if whole, found := e.mendings[i].whole()[entry.Leaf()]; found {
+			entry = whole
 		}
 	}
 	if entry.Withheld != nil && !e.lost.Has(index) {

@@ -25,12 +25,3 @@ func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
 		knownbugs.Show(t, "eve's credential is valid again")
 	}
 }
-
-func TestASuccessorKeepsWhatASurvivorHoldsPastRecentDamage(t *testing.T) {
-	d := newDrill(t, testcluster.Options{Learners: 1})
-	_, index := d.rotBehindAPayment((*testcluster.Node).Kill)
-	d.fence(d.Voters[0], d.Learners[0])
-	if f := d.mustFound(d.found(d.planVoters("d", "e")...)); f.Genesis.Inherited() <= index {
-		knownbugs.Show(t, "it inherits %d entries, and the survivor's disk holds entry %d", f.Genesis.Inherited(), index)
-	}
-}

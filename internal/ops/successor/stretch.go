@@ -35,6 +35,30 @@ func (s *Stretch) add(runs []verify.Run) {
 	}
 }
 
+// stretchOf is what a journal adds to a log, with the changes of membership that it has certificates of.
+func stretchOf(trust verify.Trust, u consensus.Unfinished) (_ *Stretch, handovers []verify.Handover, err error) {
+	frontier := trust.Frontier()
+	stretch := &Stretch{First: trust.Size(), Peaks: frontier.Peaks(), Votes: u.Votes}
+	for _, b := range u.Blocks {
+		var verified verify.Verified
+		if trust, verified, err = trust.Extend(b); err != nil {
+			return nil, nil, err
+		}
+		if h := verified.Handover(); h != nil {
+			handovers = append(handovers, *h)
+		}
+		stretch.add(b.Runs)
+		stretch.Endings = append(stretch.Endings, Ending{b.Certificate, b.Order})
+	}
+	stretch.add(u.Runs)
+	frontier = trust.Frontier()
+	for _, run := range u.Runs {
+		frontier.PushRun(run)
+	}
+	stretch.Root = frontier.Root()
+	return stretch, handovers, nil
+}
+
 // held is a stretch that has been checked.
 type held struct {
 	*Stretch
@@ -54,14 +78,18 @@ func (s Survivor) checkStretch(listed *verify.History) (*held, error) {
 		return nil, err
 	}
 	h := &held{Stretch: s.Stretch, name: s.Name, last: s.Certificate.Tail, handovers: s.Handovers}
+	return h, h.check(history)
+}
+
+func (h *held) check(history *verify.History) (err error) {
 	if h.start, err = verify.NewFrontier(h.First, h.Peaks); err != nil {
-		return nil, err
+		return err
 	}
 	frontier, endings := h.start.Clone(), h.Endings
 	for raw := h.Entries; ; {
 		for ; len(endings) > 0 && endings[0].Certificate.Size == frontier.Size() && endings[0].Certificate.Root == frontier.Root(); endings = endings[1:] {
 			if err := history.CheckSignatures(endings[0].Certificate); err != nil {
-				return nil, err
+				return err
 			}
 			h.last = endings[0].Certificate.Tail
 		}
@@ -70,16 +98,16 @@ func (s Survivor) checkStretch(listed *verify.History) (*held, error) {
 		}
 		length, err := verify.EntrySize(raw)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		entry, _ := verify.ParseEntry(raw[:length]) // It has just been measured.
 		frontier.Push(entry.Leaf())
 		h.entries, raw = append(h.entries, entry), raw[length:]
 	}
 	if len(endings) > 0 || frontier.Root() != h.Root || h.Decided < 0 || h.Decided > len(h.Tails) || !h.continues(h.last.Size, h.last.Root) {
-		return nil, fmt.Errorf("the stretch of its entries from index %d %w", h.First, verify.ErrProof)
+		return fmt.Errorf("the stretch of its entries from index %d %w", h.First, verify.ErrProof)
 	}
-	return h, nil
+	return nil
 }
 
 // passOver forgets the certificates of the clusters after the one that is continued.
@@ -99,11 +127,16 @@ func (h *held) continues(size uint64, root verify.Hash) bool {
 	if size < h.First || size > h.end() {
 		return false
 	}
+	frontier := h.treeAt(size)
+	return frontier.Root() == root
+}
+
+func (h *held) treeAt(size uint64) verify.Frontier {
 	frontier := h.start.Clone()
 	for _, e := range h.entries[:size-h.First] {
 		frontier.Push(e.Leaf())
 	}
-	return frontier.Root() == root
+	return frontier
 }
 
 // agrees reports whether a voter's slots may have been decided as it has them, given one that was decided.

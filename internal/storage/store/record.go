@@ -41,6 +41,11 @@ func encodeHeader(kind recordKind, e extent, dataSum uint32) (header [headerSize
 	return header
 }
 
+// parseHeader gives what a header claims of the data at a position.
+func parseHeader(header []byte, at Position) (recordKind, extent) {
+	return recordKind(header[0]), extent{at, binary.BigEndian.Uint32(header[1:])}
+}
+
 // appendRecord appends one record made of parts, and returns where its data lies.
 func (s *stream) appendRecord(kind recordKind, parts ...[]byte) extent {
 	var sum uint32
@@ -68,7 +73,7 @@ func (r *reader) record(at Position) (kind recordKind, e extent, data []byte, er
 	if err := r.read(header[:], at-headerSize); err != nil {
 		return 0, e, nil, err
 	}
-	kind, e = recordKind(header[0]), extent{at, binary.BigEndian.Uint32(header[1:])}
+	kind, e = parseHeader(header[:], at)
 	if kind != 0 && kind != kindGap {
 		if data, err = r.extent(e); err != nil {
 			return 0, e, nil, err
