@@ -85,14 +85,14 @@ func (c *Core) offer(l *link) {
 }
 
 // certificate returns a link's certificate, if two seats have signed it. This voter's own
-// signature counts only once the mark covers the vote behind it (R9).
+// signature counts only once the mark covers the vote behind it (R9), and not in an epoch that is known to be over.
 func (c *Core) certificate(l *link) (verify.Certificate, bool) {
 	cert, n := verify.Certificate{Tail: l.tail}, 0
 	s := c.sigs[position.Of(l.tail)]
 	if s == nil {
 		return cert, false
 	}
-	if l.signature != nil && l.signedAt <= c.journal.durable {
+	if l.signature != nil && l.signedAt <= c.journal.durable && c.guard.Superseded() == nil {
 		cert.Signatures[0], n = *l.signature, 1
 	}
 	for _, m := range s.list {

@@ -27,8 +27,8 @@ func (w watched) DropWaiting(seat int)           { w.c.dropWaiting(w.c.members.S
 func (w watched) Word(seat int) (_ rollback.Word, fresh bool) {
 	s := w.c.peers[seat].status
 	return rollback.Word{
-		Key: s.Key, Term: s.Certified.Term, RoundTrips: s.RoundTrips,
-		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Held: s.Holds,
+		Key: s.Key, Certified: s.Certified, RoundTrips: s.RoundTrips,
+		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Lost: s.Lost, Held: s.Holds,
 	}, w.c.fresh(seat)
 }
 
@@ -37,7 +37,25 @@ func (w watched) Holdings() *rollback.Origin {
 	for at, s := range w.c.slots {
 		held[at] = s.decision != nil || !s.Vote.none()
 	}
-	return rollback.NewOrigin(w.Next(), held)
+	end := w.Next()
+	for held[end] {
+		if v := w.c.slots[end].decision; v != nil && v.Closes {
+			end = Position{Term: end.Term + 1}
+		} else {
+			end = end.Plus(1)
+		}
+	}
+	return rollback.NewOrigin(w.Next(), held, end)
+}
+
+// noteRecorder follows each state of a recorder that is journaled or replayed.
+func (c *Core) noteRecorder(r Recorder) {
+	if !r.Vote.none() {
+		c.guard.NoteVote(r.At)
+	}
+	if r.Step > firstStep {
+		c.guard.NoteContest(r.At)
+	}
 }
 
 // UseCounts says that every voter runs a build that reads them. Nothing takes that back.
@@ -63,6 +81,9 @@ func (c *Core) Meet(cert verify.Certificate) {
 		c.recordLoss()
 	}
 }
+
+// Heed takes a notary's certificate of a later epoch, which this voter cannot verify. It vetoes, and records no loss.
+func (c *Core) Heed(cert verify.Certificate) { c.guard.Heed(cert) }
 
 // Reverted reports that this voter's key has said or signed more than its mark and its disk hold. The core has then stopped.
 // The caller must record a loss of data, and start another.

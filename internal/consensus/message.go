@@ -103,8 +103,8 @@ type Status struct {
 	Lost       bool // it knows that it lost data
 	Swap       *Swap
 
-	HasNotary, Vouched bool     // as in rollback.Guard
-	Holds              Position // likewise; it travels only with HasNotary
+	HasNotary, Vouched bool     // rollback.Guard's HasNotary and AccountedFor
+	Holds              Position // its Held; it travels only with HasNotary
 
 	Certified Position // the first slot that it holds no certificate for
 	Lanes     [seats]Boot

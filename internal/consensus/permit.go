@@ -55,7 +55,7 @@ func (c *Core) startUnattended() {
 	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.Stranded() {
 		return
 	}
-	if c.permit.unattended && (c.guard.Veto() != nil || c.guard.Lost()) {
+	if c.permit.unattended && (c.guard.Veto() != nil || c.guard.Lost() && !c.guard.AccountedFor()) {
 		c.permit = Permit{}
 	}
 	if keys, may := c.guard.MayStartUnattended(); may && (!c.permit.unattended || keys != c.permit.Keys) {
@@ -112,6 +112,17 @@ func (c *Core) answerFor(seat int, a Answer) Answer {
 		a.Permit = 0
 	}
 	return a
+}
+
+// standAside answers a request that a voter is too far behind to record, so that its permit does not wait for it to catch up.
+// It has no part in that slot yet, and answers as a lost disk would, so both other disks must be sound.
+func (c *Core) standAside(seat int, m slotMessage) {
+	request, asks := m.(Request)
+	if !asks || !c.voting() || seat == c.me || !c.permit.names(seat) || !c.progress.lagging || c.slots[request.At] != nil {
+		return
+	}
+	answer := Answer{Step: request.Step, First: request.Proposal, Lost: true, Permit: c.permit.ID}
+	c.send(c.members.Seats[seat].Identity, Reply{request.At, request.Proposer, request.Step, answer})
 }
 
 // quorum is R10: two proven voters, or every process that the permit names, if two of those know of no loss.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"tally/internal/consensus/rollback"
 	"tally/verify"
 )
 
@@ -28,7 +29,7 @@ type Counts struct {
 // SeatReport is what a voter knows of one seat's holder.
 type SeatReport struct {
 	Heard, Proven, Current, Lost bool
-	HasNotary, Vouched           bool // as in rollback.Guard
+	HasNotary, Vouched           bool // as in Status
 	RoundTrip, SyncTime          time.Duration
 	ClockAhead                   time.Duration // of this voter's clock
 	ClockDoubt                   time.Duration // the most by which that may be wrong
@@ -44,7 +45,9 @@ type Report struct {
 	Admitted   bool             // its lane is in the term
 	Term       verify.Term
 	Certified  verify.Tail
-	Veto       verify.Tail   // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
+	Veto       verify.Tail // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
+	Superseded verify.Tail // a witness's, of a later epoch; or zero
+	Loss       rollback.Loss
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
 	IDs        int
@@ -69,7 +72,7 @@ func (c *Core) Report() Report {
 	r := Report{
 		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Admitted: c.admitted(), Term: c.term.number,
 		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
-		Clock: c.clockReport(),
+		Clock: c.clockReport(), Loss: c.guard.WeighLoss(),
 	}
 	if c.journal.started() {
 		r.Key = c.key
@@ -78,6 +81,9 @@ func (c *Core) Report() Report {
 		if veto := c.guard.Veto(); veto != nil {
 			r.Veto = veto.Tail
 		}
+	}
+	if later := c.guard.Superseded(); later != nil {
+		r.Superseded = later.Tail
 	}
 	lost := 0
 	for i := range r.Seats {

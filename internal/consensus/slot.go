@@ -85,6 +85,7 @@ func (c *Core) record(s *slot, step uint32, p Proposal) Answer {
 	if next := s.Recorder.record(step, p); next != s.Recorder {
 		s.Recorder = next
 		s.wrote(c.write(next))
+		c.noteRecorder(next)
 	}
 	return Answer{s.Step, s.First, s.Prior, c.proven(), c.unsound(), c.permit.ID}
 }

@@ -69,6 +69,7 @@ func (c *Core) becomeDurable(point syncPoint) {
 	c.guard.Durable(point.mark)
 	j.syncs++
 	j.durable, j.syncTime = point.stamp, c.since(point.askedAt) // not smoothed, or disks that slow down together would each blame another
+	c.guard.NoteSync(j.syncTime)
 	n := 0
 	for ; !j.fenced() && n < len(j.held) && j.held[n].record <= j.durable; n++ {
 		c.send(j.held[n].Peer, j.held[n].Message)

@@ -17,6 +17,7 @@ import (
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
+	"tally/internal/notary/appointment"
 	"tally/verify"
 )
 
@@ -32,7 +33,7 @@ const (
 // question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
 type question func(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error)
 
-// inquire calls some learners, and its peers, at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
+// inquire calls some learners, its peers and their notaries, at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
 // address of no sitting one, and could go on with a peer that went back to a snapshot. It sends on the memberships that retire it.
 func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 	var calls sync.WaitGroup
@@ -43,9 +44,17 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 				calls.Go(func() { n.hearOut(ctx, ask, address, notices) })
 			}
 		}
+		notaries := appointment.Logged(n.replica.Facts())
 		for _, seat := range n.replica.Trust().History().Membership().Seats {
-			if seat.Identity != n.name {
-				calls.Go(func() { n.askPeer(ctx, seat.Address, notices) })
+			if seat.Identity == n.name {
+				continue
+			}
+			calls.Go(func() { n.askPeer(ctx, seat.Address, notices) })
+			if n.voter.Status().Notary.Used {
+				calls.Go(func() { n.askAboutNotaries(ctx, seat.Address) })
+			}
+			if address := notaries[seat.Identity]; address != "" {
+				calls.Go(func() { n.askPeersNotary(ctx, address) })
 			}
 		}
 		return false
@@ -54,17 +63,23 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 	inEachStandstill(ctx, func() verify.Certificate { return n.replica.View().Certificate }, call)
 }
 
-// hearOut keeps the voter waiting from a witness's first sign of life until its answer has had its effect.
-func (n *node) hearOut(ctx context.Context, ask question, address string, notices chan<- *verify.History) {
+// awaitIfAlive keeps the voter waiting from the first call of alive, if there is one, to the first of finish.
+func (n *node) awaitIfAlive() (alive, finish func()) {
 	var begun sync.Once
 	done := func() {}
-	defer func() {
+	return func() { begun.Do(func() { done = n.voter.AwaitAnswer() }) }, sync.OnceFunc(func() {
 		begun.Do(func() {})
 		done()
-	}()
+	})
+}
+
+// hearOut keeps the voter waiting from a witness's first sign of life until its answer has had its effect.
+func (n *node) hearOut(ctx context.Context, ask question, address string, notices chan<- *verify.History) {
+	alive, finish := n.awaitIfAlive()
+	defer finish()
 	asking, cancel := context.WithTimeout(ctx, answerTime)
 	defer cancel()
-	certificate, history, err := ask(asking, address, func() { begun.Do(func() { done = n.voter.AwaitAnswer() }) })
+	certificate, history, err := ask(asking, address, alive)
 	switch {
 	case err != nil || !n.sharesHistory(history):
 	case retiredAt(history, certificate, n.name):

@@ -207,7 +207,7 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 	link := &tallyv1.NotaryLink{
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
 		Vouches:  s.Notary != notary.ID{} && voting.Notary.ID == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
-		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(s.Certified),
+		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(l.node.notarised()),
 	}
 	if voting.Notary.ID != (notary.ID{}) {
 		link.BoundTo = voting.Notary.ID[:]

@@ -74,6 +74,9 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 	if !request.GetArchive() && n.store.Sound() {
 		testimony.FirstIndex = new(n.store.First())
 	}
+	if !request.GetArchive() && n.voter != nil {
+		testimony.Notarised = certified(n.notarised())
+	}
 	return testimony, nil
 }
 
@@ -101,14 +104,23 @@ const (
 // It repeats itself, since a voter hears nothing while its core is starting.
 func (n *node) hearWitnesses(ctx context.Context) error {
 	for wait.Sleep(ctx, hearEvery) {
-		if c, history := n.register.Newest(); history != nil && c.After(n.replica.View().Certificate.Tail) {
-			n.voter.Hear(c, history)
-		}
+		n.register.HearNotary(n.notarised())
+		n.showRegister()
 		if sealed := n.archived.Load(); sealed != nil && sealed.Certificate.After(n.replica.View().Certificate.Tail) && n.sharesHistory(sealed.History) {
 			n.voter.Hear(sealed.Certificate, sealed.History)
 		}
 	}
 	return nil
+}
+
+func (n *node) showRegister() {
+	end := n.replica.View().Certificate.Tail
+	if c, history := n.register.Newest(); history != nil && c.After(end) {
+		n.voter.Hear(c, history)
+	}
+	if c := n.register.Unproved(); c.After(end) {
+		n.voter.Heed(c)
+	}
 }
 
 // archivePatience is how long voters that could go on by themselves after a power cut wait for a slow archive's veto.
@@ -205,6 +217,11 @@ func (c voterControl) Examine(ctx context.Context, request *tallyv1.ExamineReque
 		var err error
 		if certificates[i], err = verify.ParseCertificate(raw); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
+		}
+	}
+	if address := request.GetNotary(); address != "" {
+		if _, err := c.greetNotary(ctx, address); err != nil {
+			return nil, connect.Errorf(connect.CodeUnavailable, "this voter cannot reach the notary at %s: %v", address, err)
 		}
 	}
 	e, err := c.voter.Examine(certificates)

@@ -19,6 +19,7 @@ func (r Request) Append(dst []byte) []byte {
 		d.Put(&w)
 	}
 	PutCertified(&w, r.Certified)
+	r.Reach.Put(&w)
 	return w
 }
 
@@ -35,7 +36,7 @@ func ParseRequest(raw []byte) (request Request, _ error) {
 	if len(request.From) > MaxFrom {
 		r.Fail("a request to a notary has %d earlier digests, and may have %d", len(request.From), MaxFrom)
 	}
-	request.Certified = ReadCertified(r)
+	request.Certified, request.Reach = ReadCertified(r), ReadReach(r)
 	return request, r.Done()
 }
 
@@ -67,6 +68,7 @@ func (i Introduction) Append(dst []byte) []byte {
 	w.Bool(i.Taken)
 	w.Bool(i.Serves)
 	PutCertified(&w, i.Certified)
+	i.Reach.Put(&w)
 	return w
 }
 
@@ -75,11 +77,11 @@ func ParseIntroduction(raw []byte) (i Introduction, _ error) {
 	r := wire.NewReader(raw)
 	r.Version("a notary's introduction", version)
 	r.Fill(i.Notary[:])
-	i.Taken, i.Serves, i.Certified = r.Bool(), r.Bool(), ReadCertified(r)
+	i.Taken, i.Serves, i.Certified, i.Reach = r.Bool(), r.Bool(), ReadCertified(r), ReadReach(r)
 	return i, r.Done()
 }
 
-// PutCertified ends a message or a record with a certificate. The zero one takes no bytes, which is the fifth release's form.
+// PutCertified comes last in a message or a record, but for a Reach. The zero certificate takes no bytes, which is the fifth release's form.
 func PutCertified(w *wire.Writer, c verify.Certificate) {
 	if c != (verify.Certificate{}) {
 		*w = c.Append(*w)
@@ -88,10 +90,10 @@ func PutCertified(w *wire.Writer, c verify.Certificate) {
 
 // ReadCertified reads what PutCertified wrote.
 func ReadCertified(r *wire.Reader) verify.Certificate {
-	if r.Len() == 0 {
+	if r.Len() < verify.CertificateSize {
 		return verify.Certificate{}
 	}
-	c, err := verify.ParseCertificate(r.Rest())
+	c, err := verify.ParseCertificate(r.Raw(verify.CertificateSize))
 	if err != nil || c == (verify.Certificate{}) {
 		r.Fail("it ends with something that is no certificate")
 	}

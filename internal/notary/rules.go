@@ -52,6 +52,7 @@ type Record struct {
 	Digest  Digest
 
 	Certified verify.Certificate // the newest that a request has brought, or zero
+	Reach     Reach              // that of the request that brought Digest
 }
 
 // First returns the record that allows one first start, for a voter whose key the genesis lists.
@@ -75,6 +76,7 @@ type Request struct {
 	To      Digest
 
 	Certified verify.Certificate // the newest that To's journal holds, or zero
+	Reach     Reach              // of To's journal, or zero
 }
 
 // Opens reports whether the request asks for a new record.
@@ -131,7 +133,7 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 	case held.Digest == r.To:
 		return answer(Recorded), nil, nil
 	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
-		held.Digest, held.Certified = r.To, Newer(r.Cluster, held.Certified, r.Certified)
+		held.Digest, held.Reach, held.Certified = r.To, r.Reach, Newer(r.Cluster, held.Certified, r.Certified)
 		return answer(Recorded), &held, nil
 	case held.Digest.Syncs < r.oldest():
 		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.
@@ -162,6 +164,7 @@ type Introduction struct {
 	Taken     bool               // it keeps records, and none of this voter
 	Serves    bool               // it keeps a record of this voter
 	Certified verify.Certificate // the newest of the cluster in any record, or zero
+	Reach     Reach              // of all this voter's records in the cluster
 }
 
 // Introduce changes nothing.
@@ -169,6 +172,9 @@ func (s State) Introduce(voter string, cluster verify.ClusterID) Introduction {
 	i := Introduction{Notary: s.ID}
 	for _, r := range s.Records {
 		i.Serves, i.Certified = i.Serves || r.Voter == voter, Newer(cluster, i.Certified, r.Certified)
+		if r.Voter == voter && r.Cluster == cluster {
+			i.Reach = i.Reach.join(r.Reach)
+		}
 	}
 	i.Taken = len(s.Records) > 0 && !i.Serves
 	return i
@@ -179,6 +185,6 @@ type Caller interface {
 	// Call makes one attempt, and returns by the time that ctx ends. The voter makes one call at a time, and repeats
 	// it after any error, which it shows in an alarm. Every vote waits for a call, so keep the connection open.
 	Call(ctx context.Context, r Request) (Answer, error)
-	// Certified is that of the notary's Introduction. It is known once a call has had an answer.
-	Certified() verify.Certificate
+	// Introduction is the notary's last. It is known once a call has had an answer, and is no older than the last call that opened a record.
+	Introduction() Introduction
 }

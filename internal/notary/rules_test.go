@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -22,12 +23,12 @@ func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
 	cluster := verify.ClusterID{1}
 	state := State{ID{2}, map[RecordID]Record{{3}: First(RecordID{3}, cluster, "a"), {4}: First(RecordID{4}, cluster, "a2")}}
 	for i, c := range []verify.Certificate{certificate(1, 7), certificate(1, 6), none, certificate(9, 8)} {
-		_, changed, _ := state.Decide("a", Request{cluster, Binding{ID{2}, RecordID{3}}, []Digest{{Syncs: uint64(i)}}, Digest{Syncs: uint64(i + 1)}, c})
+		_, changed, _ := state.Decide("a", Request{cluster, Binding{ID{2}, RecordID{3}}, []Digest{{Syncs: uint64(i)}}, Digest{Syncs: uint64(i + 1)}, c, Reach{}})
 		state.Records[changed.ID] = *changed
 	}
 	for voter, taken := range map[string]bool{"a": false, "a2": false, "b": true} {
 		got, err := ParseIntroduction(state.Introduce(voter, cluster).Append(nil))
-		if err != nil || got != (Introduction{ID{2}, taken, !taken, certificate(1, 7)}) {
+		if err != nil || got != (Introduction{ID{2}, taken, !taken, certificate(1, 7), Reach{}}) {
 			t.Errorf("%s gets %+v, %v", voter, got, err)
 		}
 	}
@@ -36,8 +37,10 @@ func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
 func TestDecide(t *testing.T) {
 	t.Parallel()
 	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
-	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none}}}
-	ask := func(b Binding, to Digest, from ...Digest) Request { return Request{cluster, b, from, to, none} }
+	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none, Reach{}}}}
+	ask := func(b Binding, to Digest, from ...Digest) Request {
+		return Request{cluster, b, from, to, none, Reach{}}
+	}
 	for name, c := range map[string]struct {
 		request Request
 		want    Verdict
@@ -55,7 +58,7 @@ func TestDecide(t *testing.T) {
 		"a notary that went back":   {ask(own, digest(7, 7), digest(6, 6)), Unknown, false},
 		"another notary":            {ask(Binding{ID{9}, own.Record}, digest(6, 6), digest(5, 5)), Unknown, false},
 		"a record that it lacks":    {ask(Binding{own.Notary, RecordID{9}}, Digest{}), Unknown, false},
-		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), none}, Unknown, false},
+		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), none, Reach{}}, Unknown, false},
 		"a new record":              {ask(Binding{Record: RecordID{9}}, Digest{}), Recorded, true},
 		"opening it again":          {ask(Binding{Record: own.Record}, Digest{}), Recorded, false},
 	} {
@@ -63,7 +66,7 @@ func TestDecide(t *testing.T) {
 		if err != nil || answer.Verdict != c.want || answer.Notary != state.ID || (changed != nil) != c.changes {
 			t.Errorf("%s: %+v, %+v, %v", name, answer, changed, err)
 		}
-		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, none}) {
+		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, none, Reach{}}) {
 			t.Errorf("%s: it would keep %+v", name, changed)
 		}
 	}
@@ -80,7 +83,7 @@ func TestDecide(t *testing.T) {
 
 func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 	t.Parallel()
-	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2)}, Answer{Stale, ID{2}, 7}
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2), reach(1, 9, 4)}, Answer{Stale, ID{2}, 7}
 	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
 		t.Errorf("%+v, %v", got, err)
 	}
@@ -102,4 +105,27 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("it takes the answer %+v", a)
 		}
 	})
+}
+
+func reach(key byte, end, contested verify.Slot) Reach {
+	return Reach{[4]byte{key}, position.Position{Slot: end}, position.Position{Slot: contested}}
+}
+
+func TestANotaryNamesAKeyOnlyIfNoOtherRecordOfItsVoterHasComeAsFar(t *testing.T) {
+	t.Parallel()
+	cluster := verify.ClusterID{1}
+	for _, c := range []struct{ one, other, want Reach }{
+		{reach(1, 9, 4), Reach{}, reach(1, 9, 4)},
+		{reach(1, 9, 4), reach(2, 7, 6), reach(1, 9, 6)},
+		{reach(1, 9, 4), reach(0, 9, 4), reach(0, 9, 4)},
+		{reach(1, 9, 4), reach(0, 11, 2), reach(0, 11, 4)},
+	} {
+		state := State{ID{2}, map[RecordID]Record{
+			{3}: {Cluster: cluster, Voter: "a", Reach: c.one}, {4}: {Cluster: cluster, Voter: "a", Reach: c.other},
+			{5}: {Cluster: cluster, Voter: "b", Reach: reach(3, 20, 20)}, {6}: {Voter: "a", Reach: reach(4, 30, 30)},
+		}}
+		if got, err := ParseIntroduction(state.Introduce("a", cluster).Append(nil)); err != nil || got.Reach != c.want {
+			t.Errorf("%v and %v give %v, %v", c.one, c.other, got.Reach, err)
+		}
+	}
 }

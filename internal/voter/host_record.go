@@ -25,8 +25,6 @@ const (
 
 // home is a disk's record of where its mark was last kept.
 type home struct {
-	fs        disk.FS
-	path      string
 	recorded  rollback.Home
 	elsewhere atomic.Bool // a mark of this disk may be left where this process cannot erase it
 }
@@ -66,20 +64,24 @@ func writeHome(fsys disk.FS, path string, cluster verify.ClusterID, h rollback.H
 	return disk.Overwrite(fsys, path, w)
 }
 
-// judgeHome finds out whether the disk has moved, and records that before the voter speaks.
+// findHome returns where the disk is, and whether it has moved there.
+func (v *Voter) findHome(records []consensus.Record) (here rollback.Home, moved bool, _ error) {
+	found, err := readHome(v.cfg.FS, filepath.Join(v.cfg.Dir, homeFile), v.cluster())
+	if err != nil {
+		return here, false, err
+	}
+	here, err = hereFor(v.mark)
+	return here, here.Differs(found, len(records) > 0), err
+}
+
+// judgeHome records that before the voter speaks.
 func (v *Voter) judgeHome(ctx context.Context, records []consensus.Record) error {
-	h := &v.home
-	h.fs, h.path = v.cfg.FS, filepath.Join(v.cfg.Dir, homeFile)
-	found, err := readHome(h.fs, h.path, v.cluster())
+	here, moved, err := v.findHome(records)
 	if err != nil {
 		return err
 	}
-	here, err := hereFor(v.mark)
-	if err != nil {
-		return err
-	}
-	if here.Differs(found, len(records) > 0) {
-		h.elsewhere.Store(true)
+	if moved {
+		v.home.elsewhere.Store(true)
 		here = rollback.Home{}
 	}
 	return v.recordHome(ctx, here)
@@ -87,7 +89,7 @@ func (v *Voter) judgeHome(ctx context.Context, records []consensus.Record) error
 
 func (v *Voter) recordHome(ctx context.Context, h rollback.Home) error {
 	v.home.recorded = h
-	return v.whileFull(ctx, func() error { return writeHome(v.home.fs, v.home.path, v.cluster(), h) })
+	return v.whileFull(ctx, func() error { return writeHome(v.cfg.FS, filepath.Join(v.cfg.Dir, homeFile), v.cluster(), h) })
 }
 
 func (v *Voter) cluster() verify.ClusterID { return v.cfg.Replica.Trust().History().Cluster() }

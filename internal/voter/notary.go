@@ -108,9 +108,6 @@ func (s *session) keepNotarising(ctx context.Context) error {
 			return nil
 		case request = <-s.calls:
 		}
-		if s.voter.cfg.Replica.Facts().Rules() < verify.FifthRules { // The notary must be able to go back to the fifth release.
-			request.Certified = verify.Certificate{}
-		}
 		var answer notary.Answer
 		var callErr error
 		answered := make(chan struct{})

@@ -56,11 +56,21 @@ func (l *notaryLine) certified() verify.Certificate {
 	return l.shown
 }
 
+// reach is how far the present notary has seen this voter come.
+func (l *notaryLine) reach() notary.Reach {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.caller == nil {
+		return notary.Reach{}
+	}
+	return l.caller.Introduction().Reach
+}
+
 func (l *notaryLine) noteShown() {
 	if l.caller == nil {
 		return
 	}
-	if c := l.caller.Certified(); l.shown == (verify.Certificate{}) || c.After(l.shown.Tail) {
+	if c := l.caller.Introduction().Certified; l.shown == (verify.Certificate{}) || c.After(l.shown.Tail) {
 		l.shown = c
 	}
 }

@@ -34,30 +34,19 @@ type Examination struct {
 
 // Examine holds certificates against the disk. One that exposes a loss of data is recorded as that.
 func (v *Voter) Examine(certificates []verify.Certificate) (Examination, error) {
-	s := v.session.Load()
-	if s == nil {
-		return Examination{}, fmt.Errorf("%w: it cannot start voting until the other two have certified an entry", ErrUnavailable)
+	e, waits := v.unstarted.examine(certificates, v.cfg.Replica.Trust().History())
+	if s := v.session.Load(); s != nil {
+		e = s.examine(certificates)
+	} else if !waits {
+		return e, fmt.Errorf("%w: it cannot start voting until the other two have certified an entry", ErrUnavailable)
 	}
-	e := Examination{Cause: s.cause, Keys: v.keys.public(), Findings: make([]Finding, len(certificates))}
-	for _, c := range certificates {
-		s.meet(c)
-	}
-	s.step(func(consensus.Clock) {
-		e.Disk, e.Epoch, e.Certified = s.core.Disk(), s.core.Membership().Epoch, s.core.Report().Certified
-		for i, c := range certificates {
-			if s.core.Accounts(c.Tail) {
-				e.Findings[i] = Accounted
-			}
-		}
-	})
-	e.Notary = v.Status().Notary
-	e.Elsewhere = v.home.elsewhere.Load() && !e.Proven
-	size := v.cfg.Replica.View().Size
+	e.Keys, e.Notary, e.Elsewhere = v.keys.public(), v.Status().Notary, e.Elsewhere && !e.Proven
+	log, size := v.cfg.Replica.Store(), v.cfg.Replica.View().Size
 	for i, c := range certificates {
-		if c.Size == 0 || c.Size > size || c.Size < s.store.First() {
+		if c.Size == 0 || c.Size > size || c.Size < log.First() {
 			continue
 		}
-		root, err := s.store.Root(store.EntryTree, 0, c.Size)
+		root, err := log.Root(store.EntryTree, 0, c.Size)
 		if err != nil {
 			return e, err
 		}
@@ -66,6 +55,36 @@ func (v *Voter) Examine(certificates []verify.Certificate) (Examination, error) 
 		}
 	}
 	return e, nil
+}
+
+func (s *session) examine(certificates []verify.Certificate) Examination {
+	for _, c := range certificates {
+		s.meet(c)
+	}
+	e := Examination{Findings: make([]Finding, len(certificates))} // for a session that has just ended
+	s.step(func(consensus.Clock) { e = examineCore(s.core, certificates) })
+	e.Cause, e.Elsewhere = s.cause, s.voter.home.elsewhere.Load()
+	return e
+}
+
+func examineCore(core *consensus.Core, certificates []verify.Certificate) Examination {
+	e := Examination{Disk: core.Disk(), Epoch: core.Membership().Epoch, Certified: core.Report().Certified, Findings: make([]Finding, len(certificates))}
+	for i, c := range certificates {
+		if core.Accounts(c.Tail) {
+			e.Findings[i] = Accounted
+		}
+	}
+	return e
+}
+
+// NotarysCertificate is the newest that was shown at the address of any of this process's notaries, or zero.
+func (v *Voter) NotarysCertificate() verify.Certificate { return v.notary.certified() }
+
+// Heed takes a notary's certificate that this voter cannot verify. It vetoes, and records no loss.
+func (v *Voter) Heed(c verify.Certificate) {
+	if s := v.session.Load(); s != nil {
+		s.step(func(consensus.Clock) { s.core.Heed(c) })
+	}
 }
 
 // Resume takes an operator's permit. A false one can fork the log.
@@ -116,6 +135,14 @@ func (s *session) disk() consensus.Disk {
 	return s.core.Disk()
 }
 
+const putBack = "Put back the current disks, or found a successor cluster with `tally successor`."
+
+// supersededCondition is that of a proven voter to which a witness has shown a later epoch.
+func supersededCondition(r consensus.Report) condition {
+	return condition{"no_quorum", fmt.Sprintf("a notary, a learner or the archive holds a certificate of epoch %d, for %d entries, so this voter takes no part in epoch %d",
+		r.Superseded.Epoch, r.Superseded.Size, r.Membership.Epoch), "Let it reach a voter that has that epoch. If none has, the voters have gone back together. " + putBack}
+}
+
 // unprovenCondition says what an unproven voter waits for. Only two proven voters can readmit it without an operator.
 func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	c := condition{"voter_unproven", "this voter needs a new generation from both other voters", "Bring back both other voters. They readmit this one by themselves."}
@@ -124,12 +151,15 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	}
 	if r.Veto != (verify.Tail{}) {
 		c.detail = fmt.Sprintf("%s; a notary, a learner or the archive holds a certificate for %d entries that no voter's disk held, so the voters do not go on", c.detail, r.Veto.Size)
-		c.action = "The voters have gone back together. Put back the current disks, or found a successor cluster with `tally successor`."
+		c.action = "The voters have gone back together. " + putBack
 		return c
+	}
+	if r.Loss == rollback.LossUncovered {
+		c.detail += "; its notary has recorded votes of its lost disk that neither other disk holds, so the voters do not go on by themselves"
 	}
 	if mayStartUnattended(r) {
 		c.action = "Bring back both other voters and their notaries. The three then go on by themselves."
-		if r.Seats[r.Seat].Vouched {
+		if own := r.Seats[r.Seat]; own.Vouched && !own.Lost {
 			c.action += " If one cannot come back, and the other is running, run `tally resume --never-restored --without SEAT`."
 		}
 		return c

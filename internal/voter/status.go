@@ -119,6 +119,9 @@ func ownConditions(r consensus.Report, cause rollback.Cause) []condition {
 	case consensus.StateUnproven:
 		return []condition{unprovenCondition(r, cause)}
 	case consensus.StateVoting:
+		if r.Quiet > alarmAfter && r.Superseded.Epoch > r.Membership.Epoch {
+			return []condition{supersededCondition(r)}
+		}
 		if r.Quiet > alarmAfter {
 			return []condition{{"no_quorum", fmt.Sprintf("nothing has been certified for %v; waiting for %s", r.Quiet.Round(time.Second), unfit(r)),
 				"Bring back another voter, since a quorum is two proven voters. If both others are unproven, see `tally resume --never-restored`."}}

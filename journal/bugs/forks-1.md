@@ -6,9 +6,9 @@
 
 **Cause.** Two stale notaries outvoted the sound one, which knew only that its own voter had gone back.
 
-**Fix.** Under rules 5 each record keeps its voter's newest certificate. The voter takes that as a witness's: it makes and takes no permit that the disks cannot account for, and asks for no readmission while its log lacks it. `tally resume` asks every notary too, also that of a seat that it leaves out. [forks-2](forks-2.md) stops the unattended start under any rules.
-Two memory snapshots with their replaced notaries still go on by themselves. The third voter does not join them, but does not stop them.
+**Fix.** Each record keeps its voter's newest certificate. That lies where the fifth release has padding, so it holds before `tally upgrade finish` too, and a notary can still go back. The voter takes that as a witness's: it makes and takes no permit that the disks cannot account for, and asks for no readmission while its log lacks it. `tally resume` asks every notary too, also that of a seat that it leaves out. [forks-2](forks-2.md) stops the unattended start under any rules.
+[inventory-28](inventory-28.md) has the same for memory snapshots.
 
-**Test.** `TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor` in `internal/ops/operator`, and `TestOneSoundNotaryOutweighsTwoStaleOnes` in `internal/testing/sim`.
+**Test.** `TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor` and `TestTheThirdNotaryVetoesBeforeAnUpgradeIsFinished` in `internal/ops/operator`, and `TestOneSoundNotaryOutweighsTwoStaleOnes` in `internal/testing/sim`.
 
 **Cost.** A certificate in each request and record, within the same sector and sync. Latency was not measured.

@@ -10,4 +10,4 @@
 
 **Test.** `TestARestoredRegionBesideAVoterThatIsNotVouchedForWaits` in `internal/testing/sim`.
 
-**Cost.** A reboot of another voter takes `tally resume` while one that has lost data, or whose notary is new or reset, is yet to be readmitted. The operators of the simulator and of the checker now resume in just that case.
+**Cost.** Some power cuts that cost data take `tally resume`: see [sheriffs-2](sheriffs-2.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A successor's first keys are bound to no record, so no notary was asked about them.
 
-**Fix.** The certificate that each notary keeps ([forks-1](forks-1.md)) vetoes the second start. The first keys stay unbound, and sign only once a record has taken the sync. A successor under rules 4 has this only after `tally upgrade finish`.
+**Fix.** The certificate that each notary keeps ([forks-1](forks-1.md)) vetoes the second start. The first keys stay unbound, and sign only once a record has taken the sync. That holds under rules 4 too, once its voters and notaries are upgraded.
 
 **Test.** `TestASuccessorWithNotariesStartsOnceAndOnlyOnAWord` in `internal/ops/successor`.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A voter that waits for its notary cannot be examined, so the disks were judged only after the appointments. That roll call asked the new notaries alone.
 
-**Fix.** The operator's folder keeps the newest certificate that a notary has shown, before anything is appointed, and every later roll call counts it. A running voter keeps what its last notary showed, too.
+**Fix.** The disks are [judged before any appointment](sheriffs-6.md), so the refused command replaces no notary. Each voter keeps on its disk what a notary has shown it beyond its log, and the operator's folder keeps that too.
 
 **Test.** `TestNotariesThatAResumeReplacesStillVeto` in `internal/ops/operator`.
 
-**Cost.** A file in the operator's folder. The new notaries are still appointed before the veto. If all voters then restart, a resume from another folder knows nothing of it.
+**Cost.** A file in the operator's folder, and one in each voter's.

@@ -20,6 +20,14 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Slot < q.Slot
 }
 
+// Latest returns the later of two slots.
+func Latest(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
 // Plus is a later slot of the same term.
 func (p Position) Plus(n int) Position { return Position{p.Term, p.Slot + verify.Slot(n)} }
 

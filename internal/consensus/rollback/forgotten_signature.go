@@ -13,7 +13,7 @@ import (
 type Origin struct {
 	next position.Position          // the first slot beyond its log
 	held map[position.Position]bool // the slots from there on that it had a vote or a decision for
-	end  position.Position          // the first slot beyond both
+	end  position.Position          // the first slot that is in neither
 
 	signedFrom, signedTo position.Position // it has signed no slot outside these; signedTo is past the last
 	trusted              bool              // it has taken a permit, so all that it holds now counts
@@ -23,15 +23,9 @@ type Origin struct {
 	exactFrom position.Position
 }
 
-// NewOrigin describes a disk by the first slot beyond its log, and the slots from there on that it has a vote or a decision for.
-func NewOrigin(next position.Position, held map[position.Position]bool) *Origin {
-	o := &Origin{next: next, held: held, end: next, chains: map[verify.Hash]position.Position{}}
-	for at, holds := range held {
-		if holds {
-			o.end = latest(o.end, at.Plus(1))
-		}
-	}
-	return o
+// NewOrigin describes a disk by the first slot beyond its log, the slots from there on that it has a vote or a decision for, and the first gap in those.
+func NewOrigin(next position.Position, held map[position.Position]bool, end position.Position) *Origin {
+	return &Origin{next: next, held: held, end: end, chains: map[verify.Hash]position.Position{}}
 }
 
 func (o *Origin) holds(at position.Position) bool { return at.Before(o.next) || o.held[at] }
@@ -76,6 +70,7 @@ func (o *Origin) Forgot(cert verify.Certificate, keys []verify.PublicKey) bool {
 
 // Begin follows the replay of the journal. The origin is that of this process's last core, or nil if this is its first.
 func (g *Guard) Begin(origin *Origin) {
+	g.reached.Contested = position.Latest(g.reached.Contested, g.voter.Next()) // The log does not say how its slots were decided.
 	if g.origin = origin; origin == nil {
 		g.origin = g.voter.Holdings()
 	}
@@ -104,9 +99,7 @@ func (g *Guard) Exposes(cert verify.Certificate) bool {
 
 // Meet takes a valid certificate, and reports whether it has exposed a loss.
 func (g *Guard) Meet(cert verify.Certificate) (lost bool) {
-	if w := &g.wait.witnessed; cert.Cluster == g.cluster && (w.Cluster != g.cluster || cert.After(w.Tail)) {
-		*w = cert
-	}
+	g.Heed(cert)
 	return g.loseIf(g.Exposes(cert))
 }
 

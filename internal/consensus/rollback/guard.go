@@ -12,6 +12,7 @@
 //	notary_record.go         any number of disks and memories that went back, while their notaries remember (R16)
 //	left_records.go          the same, if a notary first answered from the wrong folder (R16)
 //	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
+//	lost_disk.go             the same beside a disk that is lost, if its notary knows more (R17)
 //
 // Its invariants:
 //
@@ -27,6 +28,7 @@ import (
 
 	"tally/internal/consensus/policy"
 	"tally/internal/consensus/position"
+	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -56,12 +58,12 @@ type Voter interface {
 // Word is what a peer's last status said.
 type Word struct {
 	Key        verify.PublicKey
-	Term       verify.Term // of the first slot that it holds no certificate for
+	Certified  position.Position // the first slot that it holds no certificate for
 	RoundTrips [seats]time.Duration
 	Echoed     uint64 // the run of this voter that it has heard
 
-	HasNotary, Vouched bool
-	Held               position.Position
+	HasNotary, Vouched, Lost bool
+	Held                     position.Position
 }
 
 // Guard watches one running core.
@@ -73,12 +75,13 @@ type Guard struct {
 	afterLoss verify.PublicKey // as in Stamp
 	reverted  bool
 
-	origin *Origin
-	marks  marks
-	counts counts
-	wait   witnessWait
-	muster muster
-	record record
+	origin  *Origin
+	marks   marks
+	counts  counts
+	wait    witnessWait
+	muster  muster
+	record  record
+	reached notary.Reach
 }
 
 // NewGuard starts from what Assess found. The run is random, and never 0.

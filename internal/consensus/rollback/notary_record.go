@@ -18,6 +18,7 @@ type Notarised struct {
 	Binding notary.Binding
 	Digest  notary.Digest      // what the record holds
 	Unbound []verify.PublicKey // the disk's keys that are bound to another record, or to none
+	Reach   notary.Reach       // of this voter's earlier processes, from the notary's introduction
 }
 
 // Claim is a stamp's part in this: the record is at one of From or at To, unless another disk has moved it.
@@ -63,6 +64,7 @@ type record struct {
 
 	// The newest certificate that is journaled, that the last sync to begin covers, and that the last to finish does.
 	certified struct{ written, newest, synced verify.Certificate }
+	reach     struct{ newest, synced notary.Reach }
 
 	sum     verify.Hash // of all that has been journaled
 	scratch []byte
@@ -104,7 +106,7 @@ func (g *Guard) nextDigest(record uint64) {
 		w.U64(record)
 	})
 	r.newest = notary.Digest{Syncs: r.newest.Syncs + 1, Hash: r.sum}
-	r.certified.newest = r.certified.written
+	r.certified.newest, r.reach.newest = r.certified.written, g.reach()
 }
 
 // NoteCertified follows each certificate that is journaled.
@@ -120,7 +122,7 @@ func (r *record) claim() Claim {
 // Synced says that the disk has finished the sync in hand.
 func (g *Guard) Synced() {
 	r := &g.record
-	r.synced, r.certified.synced = r.newest, r.certified.newest
+	r.synced, r.certified.synced, r.reach.synced = r.newest, r.certified.newest, r.reach.newest
 }
 
 // Ask returns the call that has the notary record the last finished sync.
@@ -128,7 +130,7 @@ func (g *Guard) Ask() notary.Request {
 	r := &g.record
 	assert(r.asked == r.recorded && r.synced.Syncs > r.recorded.Syncs, "R16: one call runs at a time, for a sync that has finished")
 	r.asked = r.synced
-	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Certified: r.certified.synced}
+	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Reach: r.reach.synced, Certified: r.certified.synced}
 }
 
 func (c Claim) put(w *wire.Writer) {

@@ -31,20 +31,13 @@ func (g *Guard) countMuster() {
 	m.at = now
 }
 
-// Held is the first slot beyond all that this disk has held by itself.
+// Held is the first slot that this disk has not held by itself.
 func (g *Guard) Held() position.Position {
-	held := latest(g.origin.end, g.origin.signedTo)
+	held := position.Latest(g.origin.end, g.origin.signedTo)
 	if g.proven() || g.origin.trusted {
-		return latest(held, g.voter.Next())
+		return position.Latest(held, g.voter.Next())
 	}
 	return held
-}
-
-func latest(p, q position.Position) position.Position {
-	if p.Before(q) {
-		return q
-	}
-	return p
 }
 
 // Veto returns a witness's certificate that lies beyond all three disks, or nil. It is nil too while a peer is unheard,
@@ -67,7 +60,7 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 		if !word.HasNotary || !fresh {
 			return nil
 		}
-		held = latest(held, word.Held)
+		held = position.Latest(held, word.Held)
 	}
 	if c.Cluster != g.cluster || position.Of(c.Tail).Before(held) {
 		return nil
@@ -76,14 +69,14 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 }
 
 // MayStartUnattended returns the keys of three processes that may make their own permit: fewer than two are proven,
-// all three are vouched for and have answered this one, and witnesses have had their time and show no veto.
-// Two would not do: one may have gone back with its notary, and the other have been away since. Only the third could show that.
+// all three are accounted for and have answered this one, and witnesses have had their time and show no veto.
+// Two would not do: one may have gone back with its notary, and the other have been away since. Only the third, or its notary, could show that.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 	if !g.HasNotary() || !g.over(g.muster.until) {
 		return keys, false
 	}
 	keys[g.voter.Seat()] = g.voter.Key()
-	proven, vouched := count(g.proven()), count(g.Vouched())
+	proven, vouched := count(g.proven()), count(g.AccountedFor())
 	for _, seat := range g.peers() {
 		word, fresh := g.voter.Word(seat)
 		if !fresh || !word.HasNotary || word.Echoed != g.marks.run {

@@ -28,7 +28,7 @@ func TestOnlyPeersThatSayHowFarTheyHaveComeCanBeVetoed(t *testing.T) {
 		"they hold the slot":    {Word{HasNotary: true, Held: position.Of(witnessed.Tail).Plus(1)}, false},
 		"they have no notaries": {Word{}, false},
 	} {
-		g := Guard{voter: unprovenVoter{word: c.word}, origin: NewOrigin(position.Position{}, nil), wait: witnessWait{witnessed: witnessed}}
+		g := Guard{voter: unprovenVoter{word: c.word}, origin: NewOrigin(position.Position{}, nil, position.Position{}), wait: witnessWait{witnessed: witnessed}}
 		if vetoed := g.Veto() != nil; vetoed != c.vetoed {
 			t.Errorf("%s: vetoed is %v", name, vetoed)
 		}

@@ -15,6 +15,7 @@ import (
 type witnessWait struct {
 	owed, begun [seats]bool
 	until       [seats]time.Duration // zero unless it waits
+	afterNotary bool                 // there has been one for the return of the notary
 
 	witnessed verify.Certificate // the newest that a witness has shown
 	shownAt   time.Duration
@@ -35,6 +36,14 @@ func (g *Guard) Tick() {
 	}
 	for seat := range seats {
 		w.owed[seat] = w.owed[seat] || !w.begun[seat] && g.voter.Silence(seat) > long
+	}
+}
+
+// NoteSync follows each sync that has become durable after a time. A notary that returns to a log that stands may have been replaced
+// meanwhile, and this machine have gone back to the outage together with a peer. So witnesses get their time then too.
+func (g *Guard) NoteSync(took time.Duration) {
+	if w := &g.wait; g.HasNotary() && !w.afterNotary && min(took, g.voter.Standstill()) > g.timing.WitnessWait() {
+		w.owed, w.afterNotary = [seats]bool{true, true, true}, true
 	}
 }
 
@@ -75,7 +84,7 @@ func (g *Guard) VouchesFor(seat int, logSize uint64) bool {
 func (g *Guard) lacksTerm() bool {
 	ahead := func(seat int) bool {
 		word, fresh := g.voter.Word(seat)
-		return fresh && word.Term > g.voter.Term()
+		return fresh && word.Certified.Term > g.voter.Term()
 	}
 	return g.seated() && (ahead(g.peers()[0]) || ahead(g.peers()[1]))
 }
@@ -84,6 +93,21 @@ func (g *Guard) lacksTerm() bool {
 func (g *Guard) lacksEpoch() bool {
 	c := &g.wait.witnessed
 	return c.Cluster == g.cluster && c.Epoch > g.voter.Members().Epoch
+}
+
+// Superseded returns the certificate that shows that, or nil.
+func (g *Guard) Superseded() *verify.Certificate {
+	if !g.lacksEpoch() {
+		return nil
+	}
+	return &g.wait.witnessed
+}
+
+// Heed takes a witness's certificate as a veto, and as no more than that.
+func (g *Guard) Heed(cert verify.Certificate) {
+	if w := &g.wait.witnessed; cert.Cluster == g.cluster && (w.Cluster != g.cluster || cert.After(w.Tail)) {
+		*w = cert
+	}
 }
 
 // dismiss ends a wait. What the peer has sent meanwhile is dropped, since it may have been found out since.
@@ -131,7 +155,7 @@ func (g *Guard) BehindWitness() bool {
 // One from its own journal, or from a peer in doubt, shows nothing.
 func (g *Guard) LogGoesOn() {
 	if !g.Waits() {
-		g.wait.owed, g.wait.begun = [seats]bool{}, [seats]bool{}
+		g.wait.owed, g.wait.begun, g.wait.afterNotary = [seats]bool{}, [seats]bool{}, false
 	}
 }
 

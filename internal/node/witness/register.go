@@ -33,21 +33,22 @@ const (
 	maxCallers = 20_000
 )
 
-// Register is what a voter has heard from learners while their logs stood still. It is safe for concurrent use.
+// Register is what a voter has heard from notaries, and from learners while their logs stood still. It is safe for concurrent use.
 type Register struct {
 	replica *replica.Replica
 	fs      disk.FS
-	path    string
+	dir     string
 	logger  *slog.Logger
 	opened  time.Time
 
 	mu      sync.Mutex
 	callers map[string]*caller
 
-	keeping sync.Mutex // held while the file is written
-	kept    *tallyv1.TestifyResponse
-	newest  verify.Certificate // of kept
-	history *verify.History    // likewise
+	keeping  sync.Mutex // held while the file is written
+	kept     *tallyv1.TestifyResponse
+	newest   verify.Certificate // of kept
+	history  *verify.History    // likewise
+	unproved verify.Certificate
 }
 
 type caller struct {
@@ -62,8 +63,11 @@ type caller struct {
 
 // Open reads what a voter has kept. Call it when the voter starts to listen.
 func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) (*Register, error) {
-	g := &Register{replica: r, fs: fsys, path: filepath.Join(dir, keptFile), logger: logger, opened: time.Now(), callers: map[string]*caller{}}
-	raw, err := disk.ReadFile(fsys, g.path)
+	g := &Register{replica: r, fs: fsys, dir: dir, logger: logger, opened: time.Now(), callers: map[string]*caller{}}
+	if err := g.readUnproved(); err != nil {
+		return nil, err
+	}
+	raw, err := disk.ReadFile(fsys, g.path(keptFile))
 	if err != nil && !disk.IsLost(err) {
 		return nil, fmt.Errorf("reading what learners have shown this voter, which may veto its start: %w", err)
 	}
@@ -76,6 +80,8 @@ func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) (*R
 	}
 	return g, nil
 }
+
+func (g *Register) path(file string) string { return filepath.Join(g.dir, file) }
 
 func (g *Register) note(name string, change func(*caller)) {
 	log := g.replica.View().Certificate.Tail
@@ -132,8 +138,12 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 	g.kept, g.newest, g.history = admin.Testimony(c, history, 0), c, history
 	raw, err := proto.Marshal(g.kept)
 	if err == nil {
-		err = disk.WriteFile(g.fs, g.path, raw)
+		err = disk.WriteFile(g.fs, g.path(keptFile), raw)
 	}
+	g.warnIfUnsaved(err)
+}
+
+func (g *Register) warnIfUnsaved(err error) {
 	if err != nil {
 		g.logger.Warn("a witness's certificate is kept only until this voter restarts", "cause", err)
 	}

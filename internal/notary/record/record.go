@@ -4,6 +4,8 @@
 // leaves that one or the next. Each sector of a page holds the same version, sequence number, value and CRC-32C, so one
 // that rots does not bring an older value back. A power cut leaves each sector old or new, so a page with no sound sector
 // is damage, and may have held the newest value. The file never changes its size, so a sync has no metadata to write.
+//
+// A value may end with an annex. That lies where the fifth release has padding, so it reads the value without.
 package record
 
 import (
@@ -24,8 +26,8 @@ const (
 	version              = 1
 	pageSize, sectorSize = 4096, 512
 	summed               = sectorSize - 4
-	// MaxValue leaves room for the version, the sequence number and the length.
-	MaxValue = summed - 1 - 8 - 4
+	// MaxValue leaves room for the version, the sequence number and the lengths of the value's two parts.
+	MaxValue = summed - 1 - 8 - 2*4
 )
 
 // ErrDamaged means that the file may have lost the last value that was saved.
@@ -43,23 +45,24 @@ type Record struct {
 
 // Create durably makes the file with its first value, in place of any other.
 func Create(fsys disk.FS, path string, value []byte) error {
-	return disk.WriteFile(fsys, path, append(make([]byte, pageSize), encode(1, value)...))
+	return disk.WriteFile(fsys, path, append(make([]byte, pageSize), encode(1, value, nil)...))
 }
 
-func encode(sequence uint64, value []byte) (page []byte) {
-	if len(value) > MaxValue {
-		panic(fmt.Sprintf("record: a value of %d bytes does not fit a sector", len(value)))
+func encode(sequence uint64, value, annex []byte) (page []byte) {
+	if size := len(value) + len(annex); size > MaxValue {
+		panic(fmt.Sprintf("record: a value of %d bytes does not fit a sector", size))
 	}
 	var sector [sectorSize]byte
 	w := wire.Writer(sector[:0])
 	w.U8(version)
 	w.U64(sequence)
 	w.Bytes(value)
+	w.Bytes(annex)
 	binary.BigEndian.PutUint32(sector[summed:], crc32.Checksum(sector[:summed], castagnoli))
 	return bytes.Repeat(sector[:], pageSize/sectorSize)
 }
 
-// Open returns the record at a path and its value, which is durable.
+// Open returns the record at a path and its value with the annex, which are durable.
 func Open(fsys disk.FS, path string) (_ *Record, value []byte, err error) {
 	r := &Record{}
 	if r.file, err = fsys.OpenFile(path, os.O_RDWR); err != nil {
@@ -71,7 +74,7 @@ func Open(fsys disk.FS, path string) (_ *Record, value []byte, err error) {
 	return r, value, nil
 }
 
-func (r *Record) load() (value []byte, _ error) {
+func (r *Record) load() ([]byte, error) {
 	// The cache may hold a write that an earlier process never synced, or one whose sync failed.
 	if err := r.file.Sync(); err != nil {
 		return nil, err
@@ -83,6 +86,7 @@ func (r *Record) load() (value []byte, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
+	var value, annex []byte
 	var sound [2]bool // by page
 	copies := map[uint64]int{}
 	for i, sector := range slices.Collect(slices.Chunk(pages, sectorSize)) {
@@ -91,13 +95,13 @@ func (r *Record) load() (value []byte, _ error) {
 		}
 		in := wire.NewReader(sector[:summed])
 		in.Version("a notary's file", version)
-		sequence, held := in.U64(), in.Bytes()
+		sequence, held, annexed := in.U64(), in.Bytes(), in.Bytes()
 		if err := in.Err(); err != nil {
 			return nil, err
 		}
 		sound[i*sectorSize/pageSize] = true
 		if copies[sequence]++; sequence > r.sequence {
-			r.sequence, value = sequence, held
+			r.sequence, value, annex = sequence, held, annexed
 		}
 	}
 	isNew := r.sequence == 1 && slices.Max(pages[:pageSize]) == 0
@@ -106,16 +110,16 @@ func (r *Record) load() (value []byte, _ error) {
 	}
 	// Or the next value's page could be wiped, and the file pass for new; or the only sector of a torn write could rot.
 	if isNew || copies[r.sequence] < pageSize/sectorSize {
-		return value, r.Save(value)
+		return slices.Concat(value, annex), r.Save(value, annex...)
 	}
-	return value, nil
+	return slices.Concat(value, annex), nil
 }
 
 // Save replaces the value durably. After a failure nobody knows what the disk holds, so every later call fails too.
-func (r *Record) Save(value []byte) error {
+func (r *Record) Save(value []byte, annex ...byte) error {
 	if r.failure == nil {
 		r.sequence++
-		r.failure = r.write(encode(r.sequence, value))
+		r.failure = r.write(encode(r.sequence, value, annex))
 	}
 	return r.failure
 }

@@ -179,14 +179,21 @@ func encodeRecord(held notary.Record) []byte {
 	w.Raw(held.Cluster[:])
 	w.Text(held.Voter)
 	held.Digest.Put(&w)
+	return w
+}
+
+// annexOf is what the fifth release must not see, since a notary may go back to that. A record that is just opened has none.
+func annexOf(held notary.Record) []byte {
+	var w wire.Writer
 	notary.PutCertified(&w, held.Certified)
+	held.Reach.Put(&w)
 	return w
 }
 
 func readRecord(in *wire.Reader) (held notary.Record) {
 	in.Fill(held.ID[:])
 	in.Fill(held.Cluster[:])
-	held.Voter, held.Digest, held.Certified = in.Text(), notary.ReadDigest(in), notary.ReadCertified(in)
+	held.Voter, held.Digest, held.Certified, held.Reach = in.Text(), notary.ReadDigest(in), notary.ReadCertified(in), notary.ReadReach(in)
 	return held
 }
 
@@ -255,7 +262,7 @@ func (r *Registry) write(changed notary.Record) (err error) {
 		}
 		r.written[changed.ID] = file
 	}
-	return file.Save(encodeRecord(changed))
+	return file.Save(encodeRecord(changed), annexOf(changed)...)
 }
 
 // Failed is closed once a write has failed. ID then gives the cause.

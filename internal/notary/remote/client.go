@@ -85,7 +85,7 @@ func (c *Client) Call(ctx context.Context, request notary.Request) (answer notar
 }
 
 func (c *Client) call(ctx context.Context, request notary.Request) (notary.Answer, error) {
-	if !c.met {
+	if !c.met || request.Opens() {
 		if err := c.greet(ctx); err != nil {
 			return notary.Answer{}, err
 		}
@@ -96,7 +96,7 @@ func (c *Client) call(ctx context.Context, request notary.Request) (notary.Answe
 		return notary.Answer{}, err
 	}
 	if c.old {
-		request.Certified = verify.Certificate{}
+		request.Certified, request.Reach = verify.Certificate{}, notary.Reach{}
 	}
 	reply, err := c.ask(ctx, request.Append(nil))
 	if err != nil {
@@ -125,8 +125,8 @@ func (c *Client) greet(ctx context.Context) error {
 	return nil
 }
 
-// Certified is that of the last introduction.
-func (c *Client) Certified() verify.Certificate { return c.Status().Certified }
+// Introduction is the last that was heard at the address.
+func (c *Client) Introduction() notary.Introduction { return c.Status().Introduction }
 
 // Probe asks the notary for a sign of life, unless it has just given one. That also keeps an idle connection open.
 func (c *Client) Probe(ctx context.Context) error {

@@ -144,7 +144,7 @@ func (a *app) remember(settings client.Config) {
 
 func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
 	if len(r.NewNotaries) > 0 {
-		fmt.Fprintln(w, "All three voters and the new notaries answer. The disks can be judged only once those are installed. Nothing was changed.")
+		fmt.Fprintln(w, "All three voters and the new notaries answer, and no witness objects. Nothing was changed.")
 		return
 	}
 	if r.Disks == nil {

@@ -39,7 +39,7 @@ func (a *app) upgradeFinishCommand() *cobra.Command {
 		Long: `Until this command, a new build behaves as the old one did, and any node can go back. Afterwards none can, and a
 node that still runs the old build stops following the log.
 
-It first asks all three voters and every learner for their builds. The exit code is 4 if one could not follow.
+It first asks all three voters, their notaries and every learner for their builds. The exit code is 4 if one could not follow.
 
 A cluster that has no notaries needs --notary for each seat, or --no-notaries. Start the notaries first.`,
 		Example: `  tally upgrade finish

@@ -94,6 +94,19 @@ func (r *resumption) judge(cluster Cluster, disks []Disk, claims []claim, learne
 	return ""
 }
 
+// judgeLaggards finds the loss that a disk of an earlier epoch would find by catching up: that it lacks the key which is now listed.
+func judgeLaggards(disks []Disk, cluster Cluster, witnesses []Witness) {
+	i := slices.IndexFunc(witnesses, func(w Witness) bool { return w.history != nil && uint64(w.history.Membership().Epoch) == cluster.Epoch })
+	for j := range disks {
+		if d := &disks[j]; i >= 0 && d.found.GetEpoch() < cluster.Epoch {
+			listed := witnesses[i].history.Membership().Seats[d.place].Key
+			if !slices.ContainsFunc(d.found.GetKeys(), func(key []byte) bool { return slices.Equal(key, listed[:]) }) {
+				d.Proven, d.found.Lost = false, true
+			}
+		}
+	}
+}
+
 // doubt says why a disk cannot count as current, if it cannot.
 func (r *resumption) doubt(d Disk, record permits) string {
 	var keys []verify.PublicKey

@@ -63,6 +63,11 @@ func (c *Cluster) checkNotaries() {
 	if len(c.Notaries) == 0 {
 		return
 	}
+	for _, notary := range c.Notaries {
+		if keepsNoCertificate(notary.Status) && c.rules() >= verify.FifthRules {
+			c.raise(notary.Name, "notary_outdated", notary.lacksVeto(), "Restart this notary with the voters' build.")
+		}
+	}
 	for _, voter := range c.Voters {
 		remedy := fmt.Sprintf("Start a notary on another host in its region, then: tally notary replace %s --with ADDRESS", voter.Seat)
 		own := slices.IndexFunc(c.Notaries, func(n Node) bool { return n.NotaryOf == voter.Name })
@@ -74,6 +79,22 @@ func (c *Cluster) checkNotaries() {
 			c.raise(voter.Name, "notary_on_voters_host", fmt.Sprintf("one snapshot could take this voter and its notary back together: %v", err), remedy)
 		}
 	}
+}
+
+// keepsNoCertificate reports a notary of the fifth release, which is no witness against other voters' disks. Its status has no id.
+func keepsNoCertificate(status *tallyv1.NodeStatus) bool {
+	return status.GetNotary() != nil && len(status.GetNotary().GetId()) == 0
+}
+
+// lacksVeto says why a notary is not known to keep its voter's certificates, if it is not.
+func (n Node) lacksVeto() string {
+	switch {
+	case n.Status == nil:
+		return "it does not answer"
+	case keepsNoCertificate(n.Status):
+		return fmt.Sprintf("its build %s keeps no certificate, so it cannot veto restored disks", n.Version)
+	}
+	return ""
 }
 
 // notaryAt returns the first of the seated voters' notaries that has an address or a name, or the zero Node.

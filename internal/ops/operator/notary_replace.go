@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/node/config"
-	"tally/verify"
 )
 
 // Notarized describes a voter that votes under a notary.
@@ -143,6 +141,9 @@ func (o *Operator) CheckNotaries(ctx context.Context, u Upgrade, notaries map[st
 }
 
 func (o *Operator) checkEach(ctx context.Context, cluster Cluster, notaries map[string]string) error {
+	if addresses := slices.Sorted(maps.Values(notaries)); len(slices.Compact(addresses)) < len(notaries) {
+		return errors.New("one notary is named for two seats, and each voter needs its own")
+	}
 	for _, seat := range slices.Sorted(maps.Keys(notaries)) {
 		voter, err := cluster.holderOf(seat)
 		if err == nil {
@@ -191,95 +192,6 @@ func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement) error {
 	}
 	if !link.GetVouches() {
 		return fmt.Errorf("%w: %s has no key under its notary yet: %s", ErrUnreachable, candidate.Name, cmp.Or(link.GetProblem(), "read its log"))
-	}
-	return nil
-}
-
-// errRehearsed ends a dry run early, since a voter that waits for its notary may be unable to judge its disk.
-var errRehearsed = errors.New("the notaries could be installed")
-
-// replaceLostNotaries fails, for now, until the voters have the notaries that the resumption names.
-// Their keys under those are new, so only a permit that names all three voters lets the log go on.
-func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) error {
-	lacking := maps.Clone(r.Notaries)
-	for _, voter := range cluster.Voters {
-		if voter.calls(lacking[voter.Seat]) {
-			delete(lacking, voter.Seat)
-		}
-	}
-	if len(lacking) == 0 {
-		return nil
-	}
-	if cluster.countVoters(func(n Node) bool { return n.State == Voting }) >= verify.Seats-1 {
-		return errors.New("the log is going on, so nothing was changed; replace a notary with: tally notary replace SEAT --with ADDRESS")
-	}
-	for _, voter := range cluster.Voters {
-		if _, err := cluster.holderOf(voter.Seat); err != nil {
-			return fmt.Errorf("new notaries are installed only with all three voters: %w", err)
-		}
-		// One that answers may know that its voter has gone back, and a new one would not.
-		if link := voter.notary(); lacking[voter.Seat] != "" && link != nil && link.GetProblem() == "" {
-			return fmt.Errorf("%w: %w: the notary of %s still answers, so leave that seat out of --notary", ErrVetoed, ErrUnreachable, voter.Name)
-		}
-	}
-	if err := r.checkEach(ctx, cluster, lacking); err != nil {
-		return err
-	}
-	if err := r.checkBeforeNewNotaries(ctx, cluster); err != nil {
-		return err
-	}
-	if r.DryRun {
-		r.found.Needed, r.found.NewNotaries = true, lacking
-		return errRehearsed
-	}
-	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
-	voter, _ := cluster.holderOf(seat) // checkEach has found it.
-	r.appointed = true
-	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
-}
-
-// checkBeforeNewNotaries calls the roll before anything is changed, since the old notaries' return ends the outage only until then.
-// A voter that has waited for its notary since its start cannot judge its disk, so then only the witnesses' attendance is checked.
-func (r *resumption) checkBeforeNewNotaries(ctx context.Context, cluster Cluster) error {
-	if r.appointed {
-		return nil
-	}
-	if _, err := r.examineAll(ctx, cluster, nil); err == nil {
-		_, _, err := r.judgeDisks(ctx, cluster)
-		return err
-	}
-	learners, _, err := r.gatherWitnesses(ctx, cluster)
-	if err != nil {
-		return err
-	}
-	var disks []Disk
-	for _, voter := range cluster.Voters {
-		disks = append(disks, Disk{Size: voter.Status.GetVerifiedIndex(), found: &tallyv1.ExamineResponse{LogTimeMs: voter.Status.GetLogTimeMs()}})
-	}
-	tip, err := r.Folder.witnessTip(cluster.ID, endOf(disks))
-	if err != nil {
-		return err
-	}
-	r.found.Disks = disks
-	defer func() { r.found.Disks = nil }() // They have not been judged, so they are not shown.
-	r.countLearners(learners, tip)
-	return cmp.Or(r.checkUnheard(learners, disks), r.checkAttendance())
-}
-
-// checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must vouch for their disks.
-func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
-	var silent []string
-	for _, voter := range cluster.Voters {
-		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && (!link.GetVouches() || link.GetProblem() != "") {
-			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\nBring that notary back, or else seat %s",
-				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without)
-		}
-		if problem := voter.notary().GetProblem(); problem != "" && voter.Seat != r.Without {
-			silent = append(silent, fmt.Sprintf("\n  %s: %s", voter.Name, problem))
-		}
-	}
-	if len(silent) > 0 {
-		return fmt.Errorf("%w from the notaries of:%s\nStart them. For each that is lost for good, start another, and add --notary SEAT=ADDRESS", ErrUnreachable, strings.Join(silent, ""))
 	}
 	return nil
 }

@@ -14,8 +14,12 @@ import (
 
 // awaitNotaryProblem waits until a voter says why its notary is of no use.
 func awaitNotaryProblem(c *testcluster.Cluster, voter *testcluster.Node, words string) {
+	awaitAlarmSaying(c, voter, "notary_unreachable", words)
+}
+
+func awaitAlarmSaying(c *testcluster.Cluster, voter *testcluster.Node, code, words string) {
 	c.Await(func() error {
-		if problem := voter.AwaitOwnAlarm("notary_unreachable").GetDetail(); !strings.Contains(problem, words) {
+		if problem := voter.AwaitOwnAlarm(code).GetDetail(); !strings.Contains(problem, words) {
 			return errors.New(problem)
 		}
 		return nil
@@ -122,7 +126,19 @@ func TestNotariesThatMoveInAPowerCutNeedNoWord(t *testing.T) {
 // The old notaries' records stand where the voters' copies do, and they never hear that they were replaced.
 func TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor(t *testing.T) {
 	t.Parallel()
-	c := startNotarized(t, testcluster.Options{})
+	mustHeedTheThirdNotary(t, startNotarized(t, testcluster.Options{}))
+}
+
+func TestTheThirdNotaryVetoesBeforeAnUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{Notaries: true, FourthRules: true})
+	each(votersAndNotaries(c), start)
+	c.Resume() // The notaries' first records are of another genesis.
+	c.MustRun("status", "--wait")
+	mustHeedTheThirdNotary(t, c)
+}
+
+func mustHeedTheThirdNotary(t *testing.T, c *testcluster.Cluster) {
 	old := c.Notaries[:2]
 	each(old, (*testcluster.Node).Kill)
 	restore := copyStoppedDisks(t, c.Voters)
@@ -179,7 +195,49 @@ func TestNotariesThatAResumeReplacesStillVeto(t *testing.T) {
 	each(c.Voters, func(n *testcluster.Node) { awaitNotaryProblem(c, n, "is not this voter's notary") })
 	forget(t, c)
 	c.MustFail(exitVetoed, word, "-notary holds a certificate")
+	for i, n := range c.Voters {
+		if calls := n.Status().GetVoter().GetNotary().GetAddress(); calls != old[i].Address {
+			t.Errorf("the refused command has given %s the notary at %s", n.Name, calls)
+		}
+	}
 	each(slices.Concat(old, c.Voters), (*testcluster.Node).Kill)
 	each(c.Voters, start)
 	c.MustFail(exitVetoed, word, "-notary holds a certificate")
+	forget(t, c)
+	c.MustFail(exitVetoed, word, "has heard holds a certificate")
+}
+
+// Two voters are proven by their marks, and vouched for by notaries that never heard that they were replaced.
+func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
+	t.Parallel()
+	for name, thirdRuns := range map[string]bool{"beside its restored voter": true, "while its voter is off": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{})
+			old, two, third := c.Notaries[:2], c.Voters[:2], c.Voters[2:]
+			each(old, (*testcluster.Node).Kill)
+			each(two, (*testcluster.Node).Stop)
+			goBack := []func(){copyStoppedDisks(t, third), two[0].CopyWithMemory(), two[1].CopyWithMemory()}
+			each(c.Voters, start)
+			c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+			c.MustRun("status", "--wait")
+			mustSave(t, c, "pay Alice")
+			each(c.Voters, (*testcluster.Node).Kill)
+			for _, back := range goBack {
+				back()
+			}
+			if each(slices.Concat(old, two), start); thirdRuns {
+				each(third, start)
+			}
+			each(two, func(n *testcluster.Node) { awaitAlarmSaying(c, n, "no_quorum", "takes no part in epoch") })
+			mustStayStopped(t, c)
+
+			if c.Notaries[2].Kill(); thirdRuns { // No witness is left to tell them again.
+				each(third, (*testcluster.Node).Kill)
+			}
+			each(two, (*testcluster.Node).Kill)
+			each(two, start)
+			each(two, func(n *testcluster.Node) { awaitAlarmSaying(c, n, "no_quorum", "takes no part in epoch") })
+		})
+	}
 }

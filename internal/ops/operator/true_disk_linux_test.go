@@ -3,6 +3,7 @@ package operator_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tally/internal/storage/mark"
@@ -76,4 +77,37 @@ func TestARefusedResumeAppointsNoNotary(t *testing.T) {
 			mustSave(t, c, "pay Alice")
 		})
 	}
+}
+
+func TestAResumeJudgesDisksAndNotariesBeforeItAppointsAny(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start("--mark-dir", testcluster.MemoryDir(t)) })
+	c.AwaitAlarm("", "notaries_lost")
+	first, second := spareNotary(c, "a-notary-2").Address, spareNotary(c, "b-notary-2").Address
+	install := func(address string, flags ...string) []string {
+		return resume(append(flags, "--no-witnesses", "--notary", "a="+first, "--notary", "b="+address)...)
+	}
+	c.MustFail(exitVetoed, install(second, "--dry-run"), "--old-host-off")
+	c.MustFail(exitVetoed, install(second), "--old-host-off")
+	if out := c.Run(install(first, "--old-host-off")...); out.Code == 0 {
+		t.Error("two seats get one notary")
+	}
+	each(c.Notaries[:2], start)
+	mustSave(t, c, "pay Alice")
+}
+
+func TestAPowerCutThatCostsOneVoterItsDiskNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	receipt, lost := mustSave(t, c, "pay Alice"), c.Voters[2]
+	lost.Kill()
+	lost.Wipe()
+	reboot(t, lost)
+	mustSave(t, c, "pay Carol") // The other disks are now past its last vote.
+	cutPower(t, slices.Concat(c.Voters[:2], c.Notaries))
+	lost.Start()
+	mustSave(t, c, "pay Bob")
+	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 }

@@ -43,6 +43,8 @@ type Laggard struct {
 	Address string `json:"address"`
 	Voter   bool   `json:"voter"`
 	Reason  string `json:"reason"`
+
+	needed bool // it cannot be left behind
 }
 
 // Upgrade is where a cluster stands between two builds.
@@ -75,6 +77,11 @@ func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
 	for _, voter := range u.cluster.Voters {
 		u.examine(voter.Name, voter.Address, voter.Status, true)
 	}
+	for _, notary := range u.cluster.Notaries {
+		if reason := notary.lacksVeto(); reason != "" && u.Newest.Rules >= verify.FifthRules {
+			u.Laggards = append(u.Laggards, Laggard{Name: notary.Name, Address: notary.Address, Reason: reason, needed: notary.Status != nil})
+		}
+	}
 	for _, candidate := range roll.Cluster.Unseated {
 		if candidate.State == Candidate {
 			u.examine(candidate.Name, candidate.Address, candidate.Status, false)
@@ -87,7 +94,7 @@ func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
 }
 
 func (u *Upgrade) examine(name, address string, status *tallyv1.NodeStatus, seated bool) {
-	laggard := Laggard{Name: name, Address: address, Voter: seated}
+	laggard := Laggard{Name: name, Address: address, Voter: seated, needed: seated}
 	switch newest := firstVersions.join(status.GetState().GetNewestRules(), status.GetState().GetNewestMachineVersion()); {
 	case status == nil:
 		laggard.Reason = "it does not answer"
@@ -104,9 +111,9 @@ func (u *Upgrade) examine(name, address string, status *tallyv1.NodeStatus, seat
 // ErrLaggards means that an upgrade was not finished, because some nodes would stop at it.
 var ErrLaggards = errors.New("not every node can follow")
 
-// Blocked reports whether a node stands in the way. Learners and candidates may be left behind, and seats never.
+// Blocked reports whether a node stands in the way. Any may be left behind but a seat, or a notary that is known to be old.
 func (u Upgrade) Blocked(leaveLearners bool) bool {
-	return slices.ContainsFunc(u.Laggards, func(l Laggard) bool { return l.Voter || !leaveLearners })
+	return slices.ContainsFunc(u.Laggards, func(l Laggard) bool { return l.needed || !leaveLearners })
 }
 
 // FinishUpgrade puts the newest versions in force for good, and returns the index at which it did.

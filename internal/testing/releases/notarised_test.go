@@ -106,3 +106,25 @@ func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.
 	load.Finish(r.nodes()...)
 	r.settle()
 }
+
+func TestAnUpgradeIsNotFinishedBesideANotaryThatGivesNoVeto(t *testing.T) {
+	t.Parallel()
+	r := startReleased(t, testprogram.Release4, testcluster.Options{Notaries: true})
+	old, others := r.Notaries[0], r.processes()[1:]
+	r.stop(syscall.SIGTERM, others...)
+	for _, n := range others {
+		n.Start()
+	}
+	r.MustRun("status", "--wait")
+	r.MustFail(4, []string{"upgrade", "finish", "--leave-learners"}, old.Name, "keeps no certificate")
+	r.stop(syscall.SIGTERM, old)
+	old.Start()
+	r.finishUpgrade()
+
+	old.Stop()
+	r.start(old)
+	r.AwaitAlarm(old.Name, "notary_outdated")
+	r.stop(syscall.SIGTERM, old)
+	old.Start()
+	r.AwaitCleared("notary_outdated")
+}

@@ -92,12 +92,12 @@ func (m *machine) askAboutLeft(history *verify.History) bool {
 	return true
 }
 
-// notarysCertificate is zero if it has none to show.
-func (m *machine) notarysCertificate() verify.Certificate {
+// introduction is that of its notary, or zero if it has none.
+func (m *machine) introduction() notary.Introduction {
 	if m.notary == nil {
-		return verify.Certificate{}
+		return notary.Introduction{}
 	}
-	return m.notary.Introduce(m.identity, m.w.truth.genesis.ID()).Certified
+	return m.notary.Introduce(m.identity, m.w.truth.genesis.ID())
 }
 
 // harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.

@@ -157,3 +157,19 @@ func TestANotaryThatFirstRanOnTheWrongFolderStillFindsItsVoterOut(t *testing.T) 
 		t.Errorf("its disk passes for current:\n%s", s.describe())
 	}
 }
+
+// Two machines that run on from memory never stopped hearing each other. Only their notaries' return tells them to listen for witnesses.
+func TestAWitnessHasItsTimeWhenTwoNotariesReturn(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.machines[a].halt()
+	s.wantReceipts(3*time.Second, s.machines[b:]...)
+	later := last(s.machines[b].blocks).Certificate
+	later.Epoch++
+	for _, m := range s.machines[b:] {
+		m.notary.downUntil = s.now + 5*time.Second
+		s.after(6500*ms, func() { m.step(func(consensus.Clock) { m.core.Heed(later) }) })
+	}
+	s.pass(5 * time.Second)
+	s.wantStandstill(10 * time.Second)
+}

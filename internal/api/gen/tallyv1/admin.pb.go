@@ -661,7 +661,9 @@ type TestifyResponse struct {
 	// How much of its log's end, in log time, a learner has taken since it last saw the log go on. Earlier builds do not say.
 	CopiedMs *int64 `protobuf:"varint,3,opt,name=copied_ms,json=copiedMs,proto3,oneof" json:"copied_ms,omitempty"`
 	// The first entry on a voter's disk. Earlier builds do not say, nor does a voter that lacks files of its log.
-	FirstIndex    *uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3,oneof" json:"first_index,omitempty"`
+	FirstIndex *uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3,oneof" json:"first_index,omitempty"`
+	// From a voter: the newest certificate that a notary has shown it, which the handovers need not reach.
+	Notarised     []byte `protobuf:"bytes,5,opt,name=notarised,proto3" json:"notarised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,6 +724,13 @@ func (x *TestifyResponse) GetFirstIndex() uint64 {
 		return *x.FirstIndex
 	}
 	return 0
+}
+
+func (x *TestifyResponse) GetNotarised() []byte {
+	if x != nil {
+		return x.Notarised
+	}
+	return nil
 }
 
 type DeposeRequest struct {
@@ -1000,8 +1009,10 @@ func (x *Caller) GetTestimonyAgeMs() int64 {
 }
 
 type ExamineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificates  [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Certificates [][]byte               `protobuf:"bytes,1,rep,name=certificates,proto3" json:"certificates,omitempty"`
+	// The address of a notary that is about to be appointed. The call fails unless the voter reaches it.
+	Notary        string `protobuf:"bytes,2,opt,name=notary,proto3" json:"notary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1041,6 +1052,13 @@ func (x *ExamineRequest) GetCertificates() [][]byte {
 		return x.Certificates
 	}
 	return nil
+}
+
+func (x *ExamineRequest) GetNotary() string {
+	if x != nil {
+		return x.Notary
+	}
+	return ""
 }
 
 type ExamineResponse struct {
@@ -1312,13 +1330,14 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
-	"\aarchive\x18\x02 \x01(\bR\aarchive\"\xb7\x01\n" +
+	"\aarchive\x18\x02 \x01(\bR\aarchive\"\xd5\x01\n" +
 	"\x0fTestifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\thandovers\x18\x02 \x03(\fR\thandovers\x12 \n" +
 	"\tcopied_ms\x18\x03 \x01(\x03H\x00R\bcopiedMs\x88\x01\x01\x12$\n" +
 	"\vfirst_index\x18\x04 \x01(\x04H\x01R\n" +
-	"firstIndex\x88\x01\x01B\f\n" +
+	"firstIndex\x88\x01\x01\x12\x1c\n" +
+	"\tnotarised\x18\x05 \x01(\fR\tnotarisedB\f\n" +
 	"\n" +
 	"_copied_msB\x0e\n" +
 	"\f_first_index\"H\n" +
@@ -1338,9 +1357,10 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x0everified_index\x18\x03 \x01(\x04R\rverifiedIndex\x12\x18\n" +
 	"\arefused\x18\x04 \x01(\bR\arefused\x127\n" +
 	"\ttestimony\x18\x05 \x01(\v2\x19.tally.v1.TestifyResponseR\ttestimony\x12(\n" +
-	"\x10testimony_age_ms\x18\x06 \x01(\x03R\x0etestimonyAgeMs\"4\n" +
+	"\x10testimony_age_ms\x18\x06 \x01(\x03R\x0etestimonyAgeMs\"L\n" +
 	"\x0eExamineRequest\x12\"\n" +
-	"\fcertificates\x18\x01 \x03(\fR\fcertificates\"\xc0\x02\n" +
+	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x16\n" +
+	"\x06notary\x18\x02 \x01(\tR\x06notary\"\xc0\x02\n" +
 	"\x0fExamineResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1e\n" +

@@ -28,10 +28,3 @@ class Bank(Notarised):
     def expect_balance(self, account, owed):
         got = self.balance(account)
         expect(got == owed, "account %d is owed %d, and has %d" % (account, owed, got))
-
-    def spend_most(self, payee, seconds=30):
-        """One history has room for only one of these payments."""
-        return self.alice("transfer", 100, payee, 700_000, "--timeout", "%ds" % seconds)
-
-    def expect_one_history(self):
-        expect(not self.spend_most(102, 10).ok, "the log has forked: Alice has spent her money twice")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a power cut one voter's disk is empty. The other two, and all three notaries, are sound. CONTROL=1 harms no disk."""
+"""After a power cut one notary's disk is empty, and it is reset. The other two, and all three voters' disks, are sound. CONTROL=1 harms no disk."""
 from notarylib import *
 
 
@@ -7,7 +7,8 @@ def scenario():
     c = Notarised().up()
     c.power_off()
     if not CONTROL:
-        c.wipe("c")
+        c.wipe("c-notary")
+        must(tally("notary", "reset", "--config", c.dir("c-notary")))
     c.on(*c.role)
     expect(c.saves(20), "the log waits for an operator: %s" % c.codes())
 

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tally/internal/consensus/rollback"
+)
+
+func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for name, want := range map[string]struct {
+		harm   func(s *bench, old disk)
+		starts bool
+	}{
+		"wiped":           {func(s *bench, _ disk) { s.machines[c].disk = disk{} }, true},
+		"damaged":         {func(s *bench, _ disk) { s.machines[c].disk.damaged = true }, true},
+		"restored":        {func(s *bench, old disk) { s.machines[c].disk = old }, true},
+		"with its notary": {func(s *bench, _ disk) { s.machines[c].disk = disk{}; s.emptyNotary(s.machines[c]) }, false},
+		"with another":    {func(s *bench, _ disk) { s.machines[b].disk, s.machines[c].disk = disk{}, disk{} }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newNotarised(t)
+			old := s.machines[c].disk.copy()
+			s.pass(time.Second)
+			s.haltAll()
+			s.cutPower(nil)
+			s.machines[c].harm()
+			want.harm(s, old)
+			if switchOn(s.machines...); want.starts {
+				s.wantReceipts(5*time.Second, s.machines...)
+			} else {
+				s.wantStandstill(10 * time.Second)
+			}
+		})
+	}
+}
+
+// The third voter is cut off. One region then goes back by as little as one slot, and the other's disk is lost,
+// whose notary has seen no certificate of that slot.
+func TestALostDisksNotaryKnowsOfItsLastVote(t *testing.T) {
+	t.Parallel()
+	play := func(s *bench, back, lost, third int, copyAfter time.Duration, decided func() bool) {
+		s.link(third, back, cut)
+		s.link(third, lost, cut)
+		s.pass(copyAfter)
+		restore := s.copyRegion(s.machines[back])
+		s.runUntil(s.now+5*time.Second, decided)
+		s.haltAll()
+		s.cutPower(nil)
+		s.link(third, back, 20*ms)
+		s.link(third, lost, 20*ms)
+		restore()
+		s.machines[lost].disk = disk{}
+		switchOn(s.machines...)
+		s.wantStandstill(6 * time.Second)
+		if r := s.report(lost); r.Loss != rollback.LossUncovered || r.Veto.Size > 0 {
+			s.t.Errorf("the voters wait for another reason:\n%s", s.describe())
+		}
+	}
+	t.Run("which the third never heard of", func(t *testing.T) {
+		t.Parallel()
+		s := newNotarised(t)
+		copied := s.machines[b].clone().core
+		play(s, b, a, c, 0, func() bool { return !copied.Accounts(s.report(b).Certified) })
+	})
+	t.Run("in which the third has voted for a value that lost", func(t *testing.T) {
+		t.Parallel()
+		s := newNotarised(t)
+		term := s.report(b).Term
+		play(s, b, c, a, 35*ms, func() bool { return s.report(b).Term > term })
+	})
+}
+
+func TestAnUnattendedStartDoesNotWaitForAVoterToCatchUp(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.machines[c].halt()
+	s.pass(3 * time.Second)
+	s.haltAll()
+	s.cutPower(nil)
+	s.noFeed = true
+	switchOn(s.machines...)
+	s.noFeed, s.machines[c].fetching = false, true // Its feed brings nothing for now.
+	s.wantReceipts(5*time.Second, s.machines[a], s.machines[b])
+	s.machines[c].fetching = false
+	s.wantReceipts(3*time.Second, s.machines...)
+}
