@@ -74,5 +74,6 @@ func (c Config) transport() (*transport.Transport, *enrol.Keeper, error) {
 		Cluster:     c.Trust.History().Cluster().String(),
 		Dial:        c.Dial,
 		CatchUp:     keeper.CatchUp,
+		Confirm:     keeper.Confirm,
 	}), keeper, nil
 }

@@ -19,6 +19,10 @@ const MaxResult = 4096
 // OverlongResult starts the text that takes the place of a result over MaxResult. The command has still taken effect.
 const OverlongResult = "tally: the result was too long to keep: "
 
+// DeniedResult is the result of a command that was logged after its submitter's last key was revoked.
+// The state machine never gets that command. The ledger gives its own code for a denial instead.
+const DeniedResult = "tally: denied, since the submitter has no listed key"
+
 // Machine is a deterministic state machine.
 //
 // A node never calls Apply, Snapshot or Restore at the same time as another method.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	"tally/internal/state"
 	"tally/verify"
 )
 
@@ -28,7 +30,9 @@ type loggedTrust struct {
 }
 
 // errRetired is no denial, since the caller may hold a newer certificate than its connection shows.
-var errRetired = errors.New("this connection's certificate comes from a CA that is retired; connect again")
+var errRetired = errors.New("this connection's certificate has been replaced, or comes from a CA that is retired; connect again")
+
+var errApplicant = errors.New("the log has yet to list this caller's key, which takes two voters; send it again")
 
 // retires reports whether a certificate comes from a root whose retirement has a time.
 func (t *loggedTrust) retires(certificate *x509.Certificate) bool {
@@ -54,7 +58,7 @@ func turnAway(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, errRetired):
+	case errors.Is(err, errRetired), errors.Is(err, errApplicant):
 		return connect.NewError(connect.CodeUnavailable, err.Error())
 	}
 	return connect.NewError(connect.CodePermissionDenied, err.Error())
@@ -72,38 +76,73 @@ func (s *Server) trust() *loggedTrust {
 	return known
 }
 
-// vetter returns the function that says whether the log has shut a caller out. It is cheap while the trust stays the same.
-func (s *Server) vetter(ctx context.Context) func() error {
+// checkCaller says whether the log has shut a caller out, and if not, whether that holds until the facts change.
+func (s *Server) checkCaller(certificate *x509.Certificate, logTime int64) (standing enrol.Standing, lasting bool, _ error) {
+	standing, replacedAt := enrol.Listed, int64(0)
+	if s.Standing != nil {
+		standing, replacedAt = s.Standing(certificate)
+	}
+	trust := s.trust()
+	switch err := trust.check(certificate, logTime); {
+	case err != nil:
+		return standing, false, err
+	case standing == enrol.Replaced && logTime > replacedAt+transport.LongestGrace.Milliseconds():
+		return standing, false, errRetired
+	case standing != enrol.Replaced && !standing.MayConnect():
+		return standing, false, fmt.Errorf("the log does not list this key of %s, so it counts as %w", certificate.Subject.CommonName, pki.ErrRevoked)
+	}
+	return standing, standing == enrol.Listed && !trust.retires(certificate), nil
+}
+
+// newVetter returns the function that says whether the log has shut a caller out. It is cheap while the facts stay the same.
+func (s *Server) newVetter(ctx context.Context, forApplicant error) func() error {
 	certificate := pki.CertificateFrom(ctx)
-	var passed atomic.Pointer[loggedTrust]
+	var passed atomic.Pointer[state.Facts]
+	passed.Store(new(state.Facts)) // Nil is the facts before the switch.
 	return func() error {
-		trust := s.trust()
-		if certificate == nil || passed.Load() == trust {
+		view := s.Replica.View()
+		if certificate == nil || passed.Load() == view.Facts {
 			return nil
 		}
-		err := trust.check(certificate, s.Replica.View().Time)
-		if err == nil && !trust.retires(certificate) {
-			passed.Store(trust)
+		standing, lasting, err := s.checkCaller(certificate, view.Time)
+		if lasting {
+			passed.Store(view.Facts)
+		} else if err == nil && standing == enrol.Applicant {
+			return forApplicant
 		}
 		return err
 	}
 }
 
-// Vetter is vetter for the protocols that this server does not answer itself.
-func (s *Server) Vetter(ctx context.Context) func() error { return s.vetter(ctx) }
+// vetter is newVetter for a caller that submits. Applying would deny a command that came before the listing
+// of its key, so it first waits a moment for the one that the handshake has asked for.
+func (s *Server) vetter(ctx context.Context) func() error {
+	vet := s.newVetter(ctx, errApplicant)
+	for began := time.Now(); errors.Is(vet(), errApplicant) && time.Since(began) < maxWait; {
+		if !wait.Sleep(ctx, vetEvery) {
+			break
+		}
+	}
+	return vet
+}
+
+// vetEvery is the pace of the waits for the log in this file.
+const vetEvery = 5 * time.Millisecond
+
+// Vetter is newVetter for the protocols that this server does not answer itself.
+func (s *Server) Vetter(ctx context.Context) func() error { return s.newVetter(ctx, nil) }
 
 // Vouch waits until this voter has caught up with the moment of a call, and then checks its caller again.
 func (s *Server) Vouch(ctx context.Context) error {
-	const lookEvery = 5 * time.Millisecond
 	waiting, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
 	for came := time.Now(); !s.Replica.Timely(came); {
-		if !wait.Sleep(waiting, lookEvery) {
+		if !wait.Sleep(waiting, vetEvery) {
 			return connect.NewError(connect.CodeUnavailable, "this voter is behind the log, or has no quorum, so it cannot tell who has been revoked")
 		}
 	}
 	if err := s.trust().CheckCaller(ctx); err != nil {
 		return connect.NewError(connect.CodePermissionDenied, err.Error())
 	}
-	return nil
+	return turnAway(s.Vetter(ctx)())
 }

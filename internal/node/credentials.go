@@ -30,5 +30,7 @@ func (n *node) newEnrolment() *enrolment.Service {
 	if n.voter != nil {
 		config.Amend, config.Hear = n.voter.Amend, n.hearStranger
 	}
-	return enrolment.New(config)
+	service := enrolment.New(config)
+	n.api.Standing = service.Standing
+	return service
 }

@@ -13,6 +13,7 @@ import (
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
+	"tally/internal/node/enrolment"
 	"tally/internal/node/learner"
 	"tally/internal/replica"
 	"tally/internal/retention"
@@ -61,7 +62,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: s.Peers, Thin: s.Thin,
-		Voter: n.voter, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
+		Voter: n.voter, Keys: enrolment.ReportKeys{Credentials: n.Credentials, Facts: n.replica.Facts}, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Keeper: n.keeper, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,

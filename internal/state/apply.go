@@ -39,7 +39,8 @@ type Applier struct {
 	tabled    machine.Tabled // set only by NoteChanges
 	changes   *Changes
 
-	byOwner bool // the machine sees owners, not credentials
+	byOwner    bool // the machine sees owners, not credentials
+	submitters submitters
 
 	facts  *Facts
 	time   int64
@@ -53,6 +54,7 @@ type Applier struct {
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
 	a := &Applier{machine: m, Watch: func(string, int64) func() { return func() {} }}
+	a.submitters.known = map[string]*submitter{}
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)
@@ -139,6 +141,9 @@ func Rescue(index uint64, err *error) {
 }
 
 func (a *Applier) execute(e verify.Entry) (result []byte) {
+	if a.submitters.denies(a.facts, e.Submitter) {
+		return denialOf(a.machine)
+	}
 	submitter := e.Submitter
 	if a.byOwner {
 		submitter = verify.Owner(submitter)

@@ -4,11 +4,36 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/base/wire"
 	"tally/internal/feed/roster"
 )
 
 // maxReports bounds what a node remembers of names that its peers report.
 const maxReports = roster.MaxPlaces
+
+// Keys signs a learner's reports, so that no relay can make one up.
+type Keys interface {
+	// SignReport returns nil while nodes of an earlier release may have to pass it on.
+	SignReport(message []byte) []byte
+	// CheckReport says whether a report that claims a log of some size is the named learner's own.
+	CheckReport(name string, size uint64, message, signature []byte) bool
+}
+
+// signed is all of a report that its relays leave alone.
+func (r report) signed() []byte {
+	var w wire.Writer
+	w.Text(r.Name)
+	w.U64(r.Size)
+	writeMillis(&w, r.Lag)
+	w.U8(r.Late)
+	w.I64(r.Made)
+	return w
+}
+
+// repeats reports whether a signed report is no newer than the last. A clock that was far ahead may have been set since.
+func (r report) repeats(last report) bool {
+	return len(r.Signature) > 0 && (r.Made == last.Made || r.Made < last.Made && time.Until(time.UnixMilli(last.Made)) < time.Minute)
+}
 
 // heardReport is a report, and when it came.
 type heardReport struct {
@@ -29,6 +54,8 @@ func (n *Node) ownReport() report {
 func (l *learner) sendCensus(now time.Duration) {
 	list := census{l.ownReport()}
 	list[0].Late = uint8(l.policy.Status().Late.Len())
+	list[0].Made = time.Now().UnixMilli()
+	list[0].Signature = l.cfg.Keys.SignReport(list[0].signed())
 	for _, r := range l.reports {
 		r.Age += now - r.at
 		if r.Age < roster.Silence {
@@ -49,12 +76,22 @@ func (l *learner) sendCensus(now time.Duration) {
 	}
 }
 
-// speaksFor reports whether a caller may pass on another's report, which nothing proves. A learner that is cut off from the voters
+// speaksFor reports whether a caller may pass on another's report. A learner that is cut off from the voters
 // reports through any other. While the log stands its report may stop a fork, and the roster may be an old one, so the caller needs no row.
 func speaksFor(layout *roster.Layout, caller, name string, standing bool) bool {
 	_, known := layout.Seat(caller)
 	_, listed := layout.Seat(name)
 	return listed && (known || standing)
+}
+
+// withoutForged is for a voter, which acts on reports. It checks signatures, so the caller does not hold mu.
+func (n *Node) withoutForged(l *link, list census) census {
+	if n.sealer == nil {
+		return list
+	}
+	return slices.DeleteFunc(list[:min(len(list), maxReports+1)], func(r report) bool {
+		return r.Name != l.name() && !n.cfg.Keys.CheckReport(r.Name, r.Size, r.signed(), r.Signature)
+	})
 }
 
 // takeCensus keeps the reports of the caller itself, and of those that it speaks for. The caller holds mu.
@@ -63,7 +100,8 @@ func (n *Node) takeCensus(now time.Duration, l *link, list census) {
 	for _, r := range list {
 		allowed := r.Name == l.name() || speaksFor(n.layouts[forest(l.Thin)], l.name(), r.Name, standing)
 		old, known := n.reports[r.Name]
-		if !allowed || known && now-r.Age < old.at-old.Age || !known && len(n.reports) >= maxReports {
+		stale := now-r.Age < old.at-old.Age || n.sealer != nil && r.Name != l.name() && r.repeats(old.report)
+		if !allowed || known && stale || !known && len(n.reports) >= maxReports {
 			continue
 		}
 		n.reports[r.Name] = heardReport{r, now}

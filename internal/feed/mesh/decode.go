@@ -27,7 +27,7 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagPart:      func(r *wire.Reader) message { return part{r.U32(), r.U64(), readSegment(r)} },
 	tagRefusal:   func(r *wire.Reader) message { return refusal{r.U32()} },
 	tagNonce:     readNonce,
-	tagCensus:    readCensus,
+	tagCensus:    func(r *wire.Reader) message { return readCensus(r, false) },
 	tagEnrol:     func(r *wire.Reader) message { return enrol{Name: readText(r), Address: readText(r), Thin: r.Bool()} },
 	tagComplaint: func(r *wire.Reader) message { return complaint{readText(r), readText(r), r.Bool()} },
 	tagRoster:    readRoster,
@@ -39,9 +39,10 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagAudit:     func(r *wire.Reader) message { return audit{r.U64()} },
 	tagTestimony: readTestimony,
 
-	tagEndorsed:    readEndorsed,
-	tagAttend:      func(r *wire.Reader) message { return attend(r.Bool()) },
-	tagAttestation: readAttestation,
+	tagEndorsed:     readEndorsed,
+	tagAttend:       func(r *wire.Reader) message { return attend(r.Bool()) },
+	tagAttestation:  readAttestation,
+	tagSignedCensus: func(r *wire.Reader) message { return readCensus(r, true) },
 }
 
 // decode reads one frame. The message shares its memory.
@@ -99,10 +100,17 @@ func readNonce(r *wire.Reader) message {
 	return m
 }
 
-func readCensus(r *wire.Reader) message {
-	m := make(census, r.Count(reportBytes))
+func readCensus(r *wire.Reader, signed bool) message {
+	m, signatures := make(census, r.Count(reportBytes)), 0
 	for i := range m {
 		m[i] = report{Name: readText(r), Size: r.U64(), Lag: readMillis(r), Age: readMillis(r), Late: r.U8()}
+		if signed {
+			m[i].Made, m[i].Signature = r.I64(), []byte(readText(r))
+			signatures += len(m[i].Signature)
+		}
+	}
+	if signed && signatures == 0 {
+		r.Fail("a signed census has no signature")
 	}
 	return m
 }

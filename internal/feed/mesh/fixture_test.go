@@ -178,7 +178,7 @@ func (c *cluster) start(cfg Config) *testNode {
 	n, t := &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, c.network.Transport(cfg.Name, role)
 	cfg.Address, cfg.Log, cfg.Dial = cmp.Or(cfg.Address, cfg.Name+".example:7400"), n, c.dialer(t)
 	cfg.Logger, cfg.Poll = slog.New(slog.DiscardHandler), func(context.Context) {}
-	cfg.Alarms = alarm.NewBoard(cfg.Logger)
+	cfg.Alarms, cfg.Keys = alarm.NewBoard(cfg.Logger), nameKeys(cfg.Name)
 	if cfg.Skip == nil {
 		cfg.Skip = func(context.Context, []feed.Holder) {}
 	}

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tally/internal/base/wire"
@@ -36,6 +37,7 @@ const (
 	tagEndorsed // This and the next two wait for rules 4.
 	tagAttend
 	tagAttestation
+	tagSignedCensus // This waits for rules 5.
 	tags
 )
 
@@ -120,13 +122,17 @@ type (
 	attestation struct{ verify.Attestation }
 )
 
-// report is what a learner says of itself. It is for display: nothing checks it.
+// report is what a learner says of itself. Nothing shows that it is true.
 type report struct {
 	Name string
 	Size uint64
 	Lag  time.Duration // its clock minus its log time
 	Age  time.Duration // spent on the way
 	Late uint8         // stripes
+
+	// Made is when, in Unix milliseconds by its own clock. It and the signature travel only under rules 5.
+	Made      int64
+	Signature []byte
 }
 
 func (m hello) encode(w *wire.Writer) {
@@ -198,7 +204,11 @@ func (m nonce) encode(w *wire.Writer) {
 const reportBytes = 4 + 8 + 4 + 4 + 1 // without the name
 
 func (m census) encode(w *wire.Writer) {
-	w.U8(tagCensus)
+	signed, tag := slices.ContainsFunc(m, func(r report) bool { return len(r.Signature) > 0 }), tagCensus
+	if signed {
+		tag = tagSignedCensus
+	}
+	w.U8(tag)
 	w.U32(uint32(len(m)))
 	for _, r := range m {
 		w.Text(r.Name)
@@ -206,6 +216,10 @@ func (m census) encode(w *wire.Writer) {
 		writeMillis(w, r.Lag)
 		writeMillis(w, r.Age)
 		w.U8(r.Late)
+		if signed {
+			w.I64(r.Made)
+			w.Bytes(r.Signature)
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ type Config struct {
 	Thin    bool
 	Proxied bool   // its calls pass through a proxy, which pays for each one that stays open
 	Voter   *Voter // nil on a learner
+	Keys    Keys
 
 	// Skip takes a snapshot, if that is the way past what the sources hold.
 	Skip func(ctx context.Context, sources []feed.Holder)

@@ -30,7 +30,7 @@ func waitFor(t *testing.T, size uint64, act func(l *learner, k *link, far net.Co
 		whole := feedtest.NewLog(c.log.Genesis)
 		c.check(whole.Copy(c.log.Blocks))
 		skipped := false
-		l := New(Config{Log: &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, Skip: func(_ context.Context, sources []feed.Holder) {
+		l := New(Config{Keys: nameKeys(""), Log: &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, Skip: func(_ context.Context, sources []feed.Holder) {
 			skipped = len(sources) == 1
 		}}).learner
 		l.heard.Store(whole.Head().Trust.History())

@@ -68,7 +68,7 @@ func TestALearnerBackFromAnOutageAsksTheLearnersBeforeItTakesASnapshot(t *testin
 		c := &cluster{T: t, log: logtest.New("mesh")}
 		c.roster.Store(new(roster.Roster))
 		skips := 0
-		l := New(Config{Log: &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, Skip: func(_ context.Context, sources []feed.Holder) {
+		l := New(Config{Keys: nameKeys(""), Log: &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, Skip: func(_ context.Context, sources []feed.Holder) {
 			if slices.Equal(sources, []feed.Holder{pruned}) {
 				skips++
 			}

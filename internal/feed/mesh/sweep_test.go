@@ -64,6 +64,7 @@ func TestSilentLearnersAreAllCalledAtABoundedRateAndStopNoSnapshot(t *testing.T)
 		var mu sync.Mutex
 		calls, total, skips := map[string]int{}, 0, 0
 		l := New(Config{
+			Keys: nameKeys(""),
 			Log:  &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c},
 			Skip: func(context.Context, []feed.Holder) { skips++ },
 			Dial: func(ctx context.Context, address, _ string) (*transport.Conn, error) {

@@ -62,35 +62,37 @@ func ParseTrust(rows []verify.Fact) (all pki.Trust, err error) {
 
 const holderVersion = 1
 
-// Holder is the value of [verify.FactHolder] under a name. With neither token nor keys, it reserves
-// the name of somebody whose folder the operator made.
+// Holder is the value of [verify.FactHolder] under a name. With neither token nor keys, it only keeps
+// the name from others.
 type Holder struct {
 	Version int      `json:"version"`
 	Roles   []string `json:"roles"`
 	Address string   `json:"address,omitempty"`
 	Hosts   []string `json:"hosts,omitempty"`
 	// Start is the NotBefore, in Unix seconds, of the certificate that the invitation or the folder gives.
-	// It is zero while the folder has only reserved the name.
 	Start int64 `json:"start,omitempty"`
-	// Reserver is the copy of the folder that has reserved it. Earlier releases name none.
-	Reserver string `json:"reserver,omitempty"`
+	// Tenure is that of the certificate that the invitation gives.
+	Tenure pki.Tenure `json:"tenure,omitempty"`
 	// Token is the public half of an invitation.
 	Token        []byte        `json:"token,omitempty"`
 	TokenExpires int64         `json:"token_expires,omitempty"`
 	Lifetime     time.Duration `json:"lifetime,omitempty"`
-	Keys         []Key         `json:"keys,omitempty"`
+	// Keys are the valid ones. Each is followed by its renewals from voters, newest first, and then by later keys from the root.
+	Keys []Key `json:"keys,omitempty"`
+	// Former are keys that renewals have replaced.
+	Former []Former `json:"former,omitempty"`
 	// Inviter is the admin who made the invitation, until it is used.
 	Inviter *Inviter `json:"inviter,omitempty"`
-	// Noted are the folder's certificates that Start does not stand for: its renewals, which keep an earlier start,
-	// and those that had not started when they were logged.
+	// Noted are certificates of the operator's folder, as releases before the listing of keys recorded them.
 	Noted []Noted `json:"noted,omitempty"`
 }
 
 // Inviter is what a revocation can name of an admin's certificate.
 type Inviter struct {
-	Name   string `json:"name"`
-	Serial string `json:"serial"`
-	Start  int64  `json:"start"`
+	Name   string     `json:"name"`
+	Serial string     `json:"serial"`
+	Start  int64      `json:"start"`
+	Tenure pki.Tenure `json:"tenure,omitempty"`
 }
 
 // CheckInviter refuses an unused invitation whose admin has been revoked. An earlier release did not name the admin,
@@ -99,7 +101,7 @@ func (h Holder) CheckInviter(revoked pki.Revocations) error {
 	switch i := h.Inviter; {
 	case i == nil && revoked.AnySince(pki.IssuedAt(time.Unix(h.Start, 0))):
 		return errors.New("the token is from an earlier release, which did not log whose it is, and somebody has been revoked since")
-	case i != nil && (revoked[i.Serial] != 0 || revoked.CoversName(i.Name, time.Unix(i.Start, 0))):
+	case i != nil && revoked.CoversKey(i.Name, i.Serial, i.Tenure.OrDated(time.Unix(i.Start, 0))):
 		return fmt.Errorf("the token is from %s, who has been revoked since", i.Name)
 	}
 	return nil
@@ -124,16 +126,50 @@ func (h Holder) Early(now time.Time) pki.Revocations {
 	return early
 }
 
-// Key is one listed credential of a holder. Its times are Unix seconds.
+// Key is one listed credential of a holder. Its times are Unix seconds. A renewal by a voter keeps the serial number.
 type Key struct {
-	Fingerprint []byte `json:"fingerprint"`
-	Serial      string `json:"serial"`
-	Start       int64  `json:"start"`
-	End         int64  `json:"end"`
+	// Fingerprint is nil for a root's certificate of which the first list had only the serial number.
+	Fingerprint []byte     `json:"fingerprint"`
+	Serial      string     `json:"serial"`
+	Start       int64      `json:"start"`
+	End         int64      `json:"end"`
+	Tenure      pki.Tenure `json:"tenure,omitempty"`
 	// Generation is that of the issuing CA of its newest certificate.
 	Generation int `json:"generation"`
 	// Root is the number of the root whose certificate got the key listed. It is zero for a token's, and if an earlier release listed it.
 	Root int `json:"root,omitempty"`
+	// Origin is the fingerprint of that certificate, once a renewal has changed the key.
+	Origin []byte `json:"origin,omitempty"`
+	// Published says that an admin has shown the root's record of it, and not only the holder its certificate.
+	Published bool `json:"published,omitempty"`
+	// Replaces says that its first use ends the keys before it.
+	Replaces bool `json:"replaces,omitempty"`
+	// Rekeyed counts the changes of key under its serial number that have led to this one.
+	Rekeyed int `json:"rekeyed,omitempty"`
+}
+
+// KeyOf is what a row lists of a certificate.
+func KeyOf(certificate *x509.Certificate) Key {
+	return Key{
+		Fingerprint: pki.Fingerprint(certificate), Serial: pki.Serial(certificate), Start: certificate.NotBefore.Unix(), End: certificate.NotAfter.Unix(),
+		Tenure: pki.TenureOf(certificate), Generation: pki.Generation(certificate), Root: pki.RootOf(certificate),
+	}
+}
+
+func (k Key) tenure() pki.Tenure { return k.Tenure.OrDated(time.Unix(k.Start, 0)) }
+
+// IsRevoked reports whether revocations cover this key of a name.
+func (k Key) IsRevoked(name string, revoked pki.Revocations) bool {
+	return revoked.CoversKey(name, k.Serial, k.tenure())
+}
+
+// Former is a key that a renewal has replaced.
+type Former struct {
+	Fingerprint []byte `json:"fingerprint"`
+	// Replaced is the log's time then, in Unix milliseconds.
+	Replaced int64 `json:"replaced"`
+	// End is that of a root's certificate for it, until which it could ask to be listed again.
+	End int64 `json:"end,omitempty"`
 }
 
 // ParseHolder reads a row. One that is empty, or of a later version, lists nothing.
@@ -151,30 +187,30 @@ func (h Holder) Encode() []byte {
 	return encoded
 }
 
-// IsReserved reports whether the operator's folder has asked for the name, and has not said that it issued it.
-func (h Holder) IsReserved() bool { return len(h.Token) == 0 && len(h.Keys) == 0 && h.Start == 0 }
+// IsInvited reports whether the row holds an invitation that nobody has used.
+func (h Holder) IsInvited() bool { return len(h.Token) > 0 && len(h.Keys) == 0 }
 
-// NewestStart is the latest NotBefore among the holder's certificates.
-func (h Holder) NewestStart() time.Time {
-	start := h.Start
+// NewestTenure is the latest among the holder's certificates.
+func (h Holder) NewestTenure() pki.Tenure {
+	newest := h.Tenure.OrDated(time.Unix(h.Start, 0))
 	for _, key := range h.Keys {
-		start = max(start, key.Start)
+		newest = max(newest, key.tenure())
 	}
-	return time.Unix(start, 0)
+	return newest
 }
 
-// Find returns the place of a certificate among the holder's keys, or -1.
-func (h Holder) Find(certificate *x509.Certificate) int {
-	return h.FindFingerprint(pki.Fingerprint(certificate))
+// Find returns the place of a key among the holder's, or -1.
+func (h Holder) Find(shown Key) int {
+	return slices.IndexFunc(h.Keys, func(key Key) bool {
+		if key.Fingerprint == nil {
+			return key.Serial == shown.Serial && key.Root == shown.Root && shown.Generation == 0
+		}
+		return bytes.Equal(key.Fingerprint, shown.Fingerprint)
+	})
 }
 
-// FindFingerprint is Find for a certificate that is not at hand.
-func (h Holder) FindFingerprint(fingerprint []byte) int {
-	return slices.IndexFunc(h.Keys, func(key Key) bool { return bytes.Equal(key.Fingerprint, fingerprint) })
-}
-
-// Lists reports whether a row of [verify.FactHolder] lists a certificate.
-func Lists(row verify.Fact, certificate *x509.Certificate) bool {
+// Lists reports whether a row of [verify.FactHolder] lists the key with a fingerprint.
+func Lists(row verify.Fact, fingerprint []byte) bool {
 	holder, _ := ParseHolder(row)
-	return holder.Find(certificate) >= 0
+	return holder.Find(Key{Fingerprint: fingerprint}) >= 0
 }

@@ -21,7 +21,7 @@ const (
 	callTimeout = 10 * time.Second
 )
 
-// RenewPurpose is that of the signature with which a holder asks for a renewal. It signs the cluster id.
+// RenewPurpose is that of the signature with which a holder asks for a renewal.
 const RenewPurpose = "tally renew 1"
 
 // Request asks for the trust that a node can prove, or, with Join or Renew, for a certificate.
@@ -39,6 +39,8 @@ type Request struct {
 	Listing *Listing `json:"listing,omitempty"`
 	Join    *Joining `json:"join,omitempty"`
 	Renew   *Renewal `json:"renew,omitempty"`
+	// Used tells a voter of a certificate that has been used, for the log to list it, or to end the keys that it replaces.
+	Used []byte `json:"used,omitempty"`
 	// Testimony asks for nothing. It comes from a learner whose credential the node may refuse.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }
@@ -61,7 +63,7 @@ func Depose(ctx context.Context, dial transport.DialFunc, address string, cluste
 	return *response.Epoch, nil
 }
 
-// Listing names a certificate that was issued online.
+// Listing names a certificate.
 type Listing struct {
 	Name        string `json:"name"`
 	Fingerprint []byte `json:"fingerprint"`
@@ -79,10 +81,14 @@ func (j Joining) Signed(cluster verify.ClusterID) []byte {
 	return fmt.Appendf(nil, "tally join 1\x00%s\x00%s\x00%s", cluster, j.Name, j.Key)
 }
 
-// Renewal asks for a new certificate of the same key, with that key's signature.
+// Renewal asks for the next certificate, with the signature of the present one's key.
 type Renewal struct {
 	Certificate []byte `json:"certificate"`
-	Signature   []byte `json:"signature"`
+	// Key, in PKIX form, is the one to certify. Without it, or while the log cannot list it, the present key stays.
+	Key []byte `json:"key,omitempty"`
+	// Signature is on the cluster id, and KeySignature on that and Key. Voters of earlier releases read only the first.
+	Signature    []byte `json:"signature"`
+	KeySignature []byte `json:"key_signature,omitempty"`
 }
 
 // Response answers a Request.

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -141,4 +142,20 @@ func TestARevokedSerialNumberOutlastsItsCA(t *testing.T) {
 	f.issue("node", 0)
 	testkit.Must(f, f.FinishRotation())
 	testkit.Must(f, node.Reload())
+}
+
+func TestEarlierReleasesCanOpenAnAuthorityOnlyUntilItsClusterListsKeys(t *testing.T) {
+	f := newFixture(t)
+	for _, listing := range []bool{false, true} {
+		if listing {
+			f.NoteListing()
+		}
+		testkit.Must(t, errors.Join(f.Save(), f.reopen()))
+		var saved struct{ Version int }
+		data, err := os.ReadFile(filepath.Join(f.dir, AuthorityFile))
+		testkit.Must(t, errors.Join(err, json.Unmarshal(data, &saved)))
+		if theyOpenIt := saved.Version == 1; theyOpenIt == listing || f.Listing() != listing {
+			t.Errorf("with listing %t the file is of version %d, and says %t", listing, saved.Version, f.Listing())
+		}
+	}
 }

@@ -3,7 +3,6 @@ package pki
 import (
 	"bytes"
 	"crypto"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -188,31 +187,6 @@ func (c *Credentials) Sign(purpose string, message []byte) (*x509.Certificate, [
 	own := c.own()
 	signature, err := sign(own.PrivateKey.(crypto.Signer), purpose, message)
 	return own.Leaf, signature, err
-}
-
-// Install replaces the holder's certificate by a renewal of it. The log counts the holder as renewed by then,
-// so one that cannot be written is in force all the same, and Keep tries again.
-func (c *Credentials) Install(renewed *x509.Certificate) error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
-	_ = c.Reload()
-	m, _ := c.fresh()
-	if !bytes.Equal(Fingerprint(renewed), Fingerprint(m.certificate.Leaf)) {
-		return errors.New("the renewed certificate is not of this credential")
-	}
-	if _, err := m.judge.verifyNow(renewed); err != nil {
-		return err
-	}
-	err := WriteCredential(c.credentialPath, renewed, m.certificate.PrivateKey)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err != nil && bytes.Equal(c.current.credentialPEM, m.credentialPEM) {
-		next := *c.current
-		next.certificate, next.unwritten = &tls.Certificate{Certificate: [][]byte{renewed.Raw}, PrivateKey: m.certificate.PrivateKey, Leaf: renewed}, true
-		c.current = &next
-	}
-	c.reload()
-	return err
 }
 
 // WriteCredential writes a credential file.

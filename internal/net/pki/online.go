@@ -33,15 +33,20 @@ func generationOf(name pkix.Name) (generation int) {
 // Generation is that of the issuing CA which signed a certificate, or zero if the root did.
 func Generation(certificate *x509.Certificate) int { return generationOf(certificate.Issuer) }
 
-// Fingerprint is the hash of all that a renewal keeps: the holder, its key, the serial number and the start.
-// So a revocation covers every renewal, and a node that lags behind the log accepts one.
+// Fingerprint is what the log lists of a certificate: the hash of the holder, its key, the serial number and the start.
+// It leaves out the CA and the end, so a listed key can be certified again while the log is stopped.
 func Fingerprint(certificate *x509.Certificate) []byte {
 	id, _ := IdentityOf(certificate) // a certificate without one is refused before this matters
+	return FingerprintOf(id, Serial(certificate), certificate.NotBefore.Unix(), certificate.RawSubjectPublicKeyInfo)
+}
+
+// FingerprintOf is Fingerprint from its parts. The key is in PKIX form.
+func FingerprintOf(id Identity, serial string, start int64, key []byte) []byte {
 	w := wire.Writer("tally holder 1")
 	w.Text(id.String())
-	w.Text(Serial(certificate))
-	w.U64(uint64(certificate.NotBefore.Unix()))
-	w.Bytes(certificate.RawSubjectPublicKeyInfo)
+	w.Text(serial)
+	w.U64(uint64(start))
+	w.Bytes(key)
 	hash := sha256.Sum256(w)
 	return hash[:]
 }
@@ -173,13 +178,20 @@ const statementPurpose = "tally trust 1"
 
 // Open returns what a statement says, if a root that t trusts has signed it.
 func (t Trust) Open(s Statement) (stated Trust, err error) {
+	if err = t.CheckRoot(statementPurpose, s.Trust, s.Signatures); err == nil {
+		err = stated.UnmarshalJSON(s.Trust)
+	}
+	return stated, err
+}
+
+// CheckRoot fails unless a root that t trusts has made one of the signatures.
+func (t Trust) CheckRoot(purpose string, message []byte, signatures [][]byte) error {
 	for _, root := range t.Authorities {
-		if slices.ContainsFunc(s.Signatures, func(signature []byte) bool { return Signed(root, statementPurpose, s.Trust, signature) }) {
-			err = stated.UnmarshalJSON(s.Trust)
-			return stated, err
+		if slices.ContainsFunc(signatures, func(signature []byte) bool { return Signed(root, purpose, message, signature) }) {
+			return nil
 		}
 	}
-	return stated, errors.New("no root CA that this node trusts has signed that; is it the authority.json of this cluster, and the newest?")
+	return errors.New("no root CA that this node trusts has signed that; is it the authority.json of this cluster, and the newest?")
 }
 
 // State signs the authority's list of CAs.
@@ -189,21 +201,26 @@ func (a *Authority) State() (s Statement, err error) {
 		return s, err
 	}
 	trust.Revoked = nil // they need no root
-	if s.Trust, err = trust.MarshalJSON(); err != nil {
-		return s, err
+	if s.Trust, err = trust.MarshalJSON(); err == nil {
+		s.Signatures, err = a.Sign(statementPurpose, s.Trust)
 	}
+	return s, err
+}
+
+// Sign signs a message for a purpose, with each of the root's keys.
+func (a *Authority) Sign(purpose string, message []byte) (signatures [][]byte, _ error) {
 	for _, signer := range a.state.Signers {
 		_, key, err := signer.parse()
 		if err != nil {
-			return s, err
+			return nil, err
 		}
-		signature, err := sign(key, statementPurpose, s.Trust)
+		signature, err := sign(key, purpose, message)
 		if err != nil {
-			return s, err
+			return nil, err
 		}
-		s.Signatures = append(s.Signatures, signature)
+		signatures = append(signatures, signature)
 	}
-	return s, nil
+	return signatures, nil
 }
 
 // SetIssuers replaces the list of issuing CAs.

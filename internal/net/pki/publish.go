@@ -61,7 +61,7 @@ func (a *Authority) Absorb(revoked Revocations) {
 		if at, listed := revoked[issued.Serial]; listed && issued.Revoked.IsZero() {
 			issued.Revoked = time.Unix(at, 0).UTC()
 		}
-		if revoked.CoversName(issued.Name, issued.Start) && issued.Revoked.IsZero() {
+		if revoked.CoversName(issued.Name, issued.Tenure.OrDated(issued.Start)) && issued.Revoked.IsZero() {
 			issued.Revoked = time.Unix(revoked[nameSerial(issued.Name)], 0).UTC()
 		}
 		delete(unlisted, issued.Serial)
@@ -77,7 +77,7 @@ func (a *Authority) Recognize(certificate *x509.Certificate) {
 	}
 	for _, s := range a.state.Signers {
 		if parent, _, err := s.parse(); err == nil && certificate.CheckSignatureFrom(parent) == nil {
-			issued := Issued{Name: id.Name, Roles: id.Roles.Names(), Hosts: HostsOf(certificate), Serial: Serial(certificate), CA: s.Number, Start: certificate.NotBefore, Expires: certificate.NotAfter, Fingerprint: Fingerprint(certificate)}
+			issued := recordOf(certificate, id, HostsOf(certificate))
 			if a.state.Revoked.Covers(certificate) {
 				issued.Revoked = time.Now().UTC().Truncate(time.Second)
 			}

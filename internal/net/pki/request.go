@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -20,8 +21,11 @@ type Request struct {
 	// A node's certificate always covers the loopback names too.
 	Hosts    []string
 	Lifetime time.Duration // zero means DefaultLifetime
-	// Start, unless zero, is that of the certificate which this one renews. Any revocation of the name then covers both.
-	Start time.Time
+	// Start and Tenure, unless zero, are those of the certificate which this one renews. Any revocation of the name then covers both.
+	Start  time.Time
+	Tenure Tenure
+	// SameHolder says that the name may have had a holder of whom the authority knows nothing, and that this is the same.
+	SameHolder bool
 }
 
 func (r Request) template() (*x509.Certificate, error) {
@@ -39,6 +43,9 @@ func (r Request) template() (*x509.Certificate, error) {
 		NotAfter:    time.Now().Add(r.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if r.Tenure != 0 {
+		template.Subject.SerialNumber = strconv.FormatInt(int64(r.Tenure), 10)
 	}
 	if !r.Roles.Has(Server) {
 		return template, nil

@@ -16,7 +16,7 @@ var ErrRevoked = errors.New("revoked")
 // Revocations maps serial numbers to the Unix times of their revocation.
 //
 // A whole name is revoked under a serial number that is derived from the name. That entry covers every
-// certificate of the name that was issued up to its time, whether or not the revoker knew of it.
+// certificate of the name whose [Tenure] is up to its time, whether or not the revoker knew of it.
 type Revocations map[string]int64
 
 // Serial is the certificate's serial number as commands print and accept it.
@@ -27,10 +27,9 @@ func nameSerial(name string) string {
 	return new(big.Int).SetBytes(hash[:16]).Text(16)
 }
 
-// RevokeName returns r with one more revocation, which covers the certificates of a name that were issued up to a time.
+// RevokeName returns r with one more revocation. It covers every tenure of a name that r allows, and those up to a time.
 func (r Revocations) RevokeName(name string, until time.Time) Revocations {
-	// A certificate that followed an earlier revocation within a second is dated just after it.
-	return r.With(Revocations{nameSerial(name): r.StartFor(name, until).Add(backdate).Unix()})
+	return r.With(Revocations{nameSerial(name): max(until.Unix(), int64(r.NextTenure(name)))})
 }
 
 // onlyUsed is the time of a name's revocation that covers no certificate.
@@ -87,8 +86,13 @@ func (r Revocations) With(more Revocations) Revocations {
 
 // Covers reports whether a certificate is revoked.
 func (r Revocations) Covers(certificate *x509.Certificate) bool {
-	_, bySerial := r[Serial(certificate)]
-	return bySerial || r.CoversName(certificate.Subject.CommonName, certificate.NotBefore)
+	return r.CoversKey(certificate.Subject.CommonName, Serial(certificate), TenureOf(certificate).OrDated(certificate.NotBefore))
+}
+
+// CoversKey is Covers for a certificate that is not at hand.
+func (r Revocations) CoversKey(name, serial string, tenure Tenure) bool {
+	_, bySerial := r[serial]
+	return bySerial || r.CoversName(name, tenure)
 }
 
 // Check returns an error that matches [ErrRevoked] if a certificate is revoked.
@@ -99,15 +103,20 @@ func (r Revocations) Check(certificate *x509.Certificate) error {
 	return nil
 }
 
-// CoversName reports whether a revocation of a whole name covers its certificates of this NotBefore.
-func (r Revocations) CoversName(name string, start time.Time) bool {
+// CoversName reports whether a revocation of a whole name covers one of its tenures.
+func (r Revocations) CoversName(name string, tenure Tenure) bool {
 	until := r[nameSerial(name)]
-	return until > onlyUsed && IssuedAt(start).Unix() <= until
+	return until > onlyUsed && int64(tenure) <= until
 }
 
-// StartFor returns the NotBefore of a new certificate, late enough that no earlier revocation of its name covers it.
+// StartFor returns the NotBefore of a new certificate. Earlier releases read no tenure, so it follows the
+// revocations of its name, unless a wrong clock has dated one so late that nobody would take the certificate yet.
 func (r Revocations) StartFor(name string, now time.Time) time.Time {
-	return time.Unix(max(now.Unix(), r[nameSerial(name)]+1), 0).Add(-backdate)
+	issued := max(now.Unix(), int64(r.NextTenure(name)))
+	if issued > IssuedAt(now).Unix() {
+		issued = now.Unix()
+	}
+	return time.Unix(issued, 0).Add(-backdate)
 }
 
 // CheckNotOwn refuses an admin's revocation of its own name or serial number, since it could be the last admin.

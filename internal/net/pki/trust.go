@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 )
 
 // Trust is the authorities whose certificates count, and the certificates that no longer do.
@@ -73,16 +72,6 @@ func number(authority *x509.Certificate) (n int) {
 func RootOf(certificate *x509.Certificate) (n int) {
 	if Generation(certificate) == 0 {
 		_, _ = fmt.Sscanf(certificate.Issuer.CommonName, rootName, &n)
-	}
-	return n
-}
-
-// RootAt is the number of the root that issued when a certificate with this start was made, or zero if that may be a retired one.
-func (t Trust) RootAt(start time.Time) (n int) {
-	for _, root := range t.Authorities {
-		if number(root) == 1 || start.After(root.NotBefore) {
-			n = max(n, number(root))
-		}
 	}
 	return n
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // ErrCredential marks an HTTP request whose TLS certificate the node did not accept.
-var ErrCredential = errors.New("the node refused this credential: it is revoked, expired or from a CA that the node does not trust; the node's log says which")
+var ErrCredential = errors.New("the node refused this credential: it is revoked, expired, not listed in the log, or from a CA that the node does not trust; the node's log says which")
 
 // ClusterHeader carries the caller's cluster id in HTTP requests, and the node's in answers. A node refuses a
 // request that names another cluster. Tools such as curl may leave it out.

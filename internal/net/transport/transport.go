@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"net"
@@ -73,6 +74,8 @@ type Config struct {
 	// CatchUp, if set, asks for newer trust after a handshake with address has failed for lack of it, and
 	// reports whether to try again.
 	CatchUp func(ctx context.Context, address string) bool
+	// Confirm, if set, is a further check of the certificate of the node at an address, before anything is sent there.
+	Confirm func(certificate *x509.Certificate, address ...string) error
 	Budget  budget.Node // bounds the connections, in and out
 }
 
@@ -220,7 +223,10 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 		settings = t.config.Credentials.ClientConfig
 	}
 	secure := tls.Client(l, settings(offered...))
-	if err := l.handshake(ctx, secure); err != nil {
+	if err = l.handshake(ctx, secure); err == nil && t.config.Confirm != nil {
+		err = t.config.Confirm(l.certificate.Load(), address)
+	}
+	if err != nil {
 		_ = l.Close()
 		return nil, nil, explainHandshake(address, err)
 	}

@@ -1,16 +1,16 @@
 // Package enrolment is a node's part in keeping credentials through the log.
 //
-// Every node puts the logged trust in force, proves it to whoever asks, and renews its own certificate.
+// Every node checks its callers against the log's list of keys, puts the logged trust in force, proves it to whoever asks, and renews its own certificate.
 // A seated voter also logs an admin's changes, and issues certificates with its issuing CA.
 package enrolment
 
 import (
 	"context"
-	"crypto/x509"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/base/budget"
@@ -44,37 +44,37 @@ type Service struct {
 	credentials *pki.Credentials
 	issuerFiles sync.Mutex
 	unlogged    sync.Map // of fingerprint to *x509.Certificate
+	rekeys      sync.Map // of name to *rate.Limiter
+	callers     callers
+	learned     atomic.Uint64 // the index at which the trust that is in force last changed
 }
 
 // New puts in force what the node's log says so far.
 func New(config Config) *Service {
-	s := &Service{Config: config, credentials: config.Keeper.Credentials}
-	s.credentials.SetListing(s.lists)
+	s := &Service{Config: config, credentials: config.Keeper.Credentials, callers: newCallers()}
+	s.credentials.SetListing(s.letsIn)
 	s.learn(s.Replica.Facts())
 	s.followVoters()
 	return s
-}
-
-func (s *Service) lists(certificate *x509.Certificate) bool {
-	listed := certificate.Equal(s.credentials.Certificate()) ||
-		s.Keeper.Listed(s.Replica.Facts().Get(verify.FactHolder, certificate.Subject.CommonName), certificate)
-	if id, err := pki.IdentityOf(certificate); !listed && err == nil && s.Unlisted != nil {
-		s.Unlisted(id)
-	}
-	return listed
 }
 
 func trustIn(facts *state.Facts) (pki.Trust, error) {
 	return enrol.ParseTrust(slices.Collect(facts.Of(verify.FactTrust)))
 }
 
+// learn puts the trust in the facts in force. It is cheap if that has been done.
 func (s *Service) learn(facts *state.Facts) {
+	changed := facts.Changed(verify.FactTrust)
+	if s.learned.Load() == changed {
+		return
+	}
 	logged, err := trustIn(facts)
 	if err != nil {
 		s.Logger.Error("the logged trust cannot be read, so only ca.pem counts; is this node's release too old?", "error", err)
 	} else if !logged.IsEmpty() {
 		s.credentials.Learn(logged)
 	}
+	s.learned.Store(changed)
 }
 
 // Run follows the logged trust and keeps the node's certificate current, until ctx ends.
@@ -85,6 +85,10 @@ func (s *Service) Run(ctx context.Context) error {
 	renewing.Go(func() { s.keepAheadOfTheLog(ctx) })
 	renewing.Go(func() { s.keepLoggingRenewals(ctx) })
 	renewing.Go(func() { s.keepNotingVoters(ctx) })
+	renewing.Go(func() { s.keepListing(ctx) })
+	if s.Amend != nil {
+		renewing.Go(func() { s.keepLoggingBars(ctx) })
+	}
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
 		s.learn(facts)
 	}

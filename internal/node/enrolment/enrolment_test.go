@@ -15,7 +15,7 @@ import (
 	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -35,9 +35,12 @@ func start(t *testing.T) cluster {
 }
 
 // startPlain is start for a cluster whose voters issue no certificates.
-func startPlain(t *testing.T) cluster {
+func startPlain(t *testing.T) cluster { return startWith(t, testcluster.Options{}) }
+
+func startWith(t *testing.T, options testcluster.Options) cluster {
 	t.Parallel()
-	c := cluster{testcluster.Start(t, testcluster.Options{}), t, t.TempDir()}
+	c := cluster{testcluster.Start(t, options), t, t.TempDir()}
+	c.RootDir = c.bank
 	for _, file := range []string{pki.AuthorityFile, pki.CAFile, pki.CertificatesFile, config.GenesisFile} {
 		testkit.Must(t, os.Rename(filepath.Join(c.Dir, file), filepath.Join(c.bank, file)))
 	}
@@ -201,7 +204,8 @@ func TestAnIssuingKeyMintsNobody(t *testing.T) {
 }
 
 func TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped(t *testing.T) {
-	c := start(t)
+	c := startWith(t, testcluster.Options{ThirdRules: true}) // Under later rules a voter logs it unasked.
+	c.atBank("delegate")
 	alice, a := c.JoinUser("alice", pki.Client), c.Voters[0]
 	c.Await(func() error {
 		if out := c.Run("--connection", alice, "health", a.Address); out.Code != 0 {

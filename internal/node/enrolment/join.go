@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/base/budget"
+	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
 	"tally/internal/net/frame"
 	"tally/internal/state"
@@ -62,6 +63,8 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 	case request.Testimony != nil:
 		response.Epoch = new(s.Hear(*request.Testimony))
 		return response, nil
+	case request.Used != nil:
+		return response, s.hearOfUse(request.Used)
 	case request.Have == s.credentials.Logged().Digest() && s.Replica.Status().NotReady == "":
 		response.Handovers = s.newsSince(request.HaveEpoch)
 		return response, nil
@@ -76,7 +79,7 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 	if request.Genesis {
 		response.Genesis = &genesis
 	}
-	err = s.proveTrust(&response, request.Listing)
+	err = s.proveTrust(ctx, &response, request.Listing)
 	if len(response.Proofs) == 0 {
 		response.Handovers = s.newsSince(request.HaveEpoch)
 	}
@@ -97,18 +100,18 @@ func (s *Service) newsSince(epoch *uint64) []verify.Handover {
 }
 
 // proveTrust adds the rows of trust, and a holder's if it lists the key, as the newest agreed state has them.
-func (s *Service) proveTrust(response *enrol.Response, listing *enrol.Listing) error {
+func (s *Service) proveTrust(ctx context.Context, response *enrol.Response, listing *enrol.Listing) error {
 	facts := s.Replica.Facts()
 	rows := slices.Collect(facts.Of(verify.FactTrust))
 	if len(rows) == 0 && s.Replica.Status().NotReady != "" {
 		return errors.New("this node has not caught up")
 	}
 	if listing != nil {
-		proof, _ := s.Replica.ProveFact(verify.FactHolder, listing.Name)
-		if holder, _ := enrol.ParseHolder(proof.Fact); holder.FindFingerprint(listing.Fingerprint) < 0 {
-			return errors.New("this node cannot prove that the log lists that key")
+		row, err := s.provableRow(ctx, *listing)
+		if err != nil {
+			return err
 		}
-		rows = append(rows, proof.Fact)
+		rows = append(rows, row)
 	}
 	for _, row := range rows {
 		proof, err := s.Replica.ProveFact(row.Type, row.Key)
@@ -126,4 +129,18 @@ func (s *Service) proveTrust(response *enrol.Response, listing *enrol.Listing) e
 		response.Proofs = append(response.Proofs, proof)
 	}
 	return nil
+}
+
+// provableRow returns the row that lists a key. If that is new, it waits for the next agreed state.
+func (s *Service) provableRow(ctx context.Context, listing enrol.Listing) (verify.Fact, error) {
+	const lookEvery = 50 * time.Millisecond
+	for {
+		proof, _ := s.Replica.ProveFact(verify.FactHolder, listing.Name)
+		if enrol.Lists(proof.Fact, listing.Fingerprint) {
+			return proof.Fact, nil
+		}
+		if !enrol.Lists(s.Replica.Facts().Get(verify.FactHolder, listing.Name), listing.Fingerprint) || !wait.Sleep(ctx, lookEvery) {
+			return proof.Fact, errors.New("this node cannot prove that the log lists that key")
+		}
+	}
 }

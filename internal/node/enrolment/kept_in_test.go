@@ -43,7 +43,7 @@ func TestAnEnrolledHolderKeepsANameThatTheFolderIssuedForOtherRoles(t *testing.T
 	c.atBank("issue", "alice", "--role", "monitor", "--connection", "nowhere")
 	monitor := c.copyOf(filepath.Join(c.bank, "users", "alice"))
 	serial := pki.Serial(certificateIn(monitor))
-	c.failsAtBank(exitFailed, "publish", "another holder", serial)
+	c.failsAtBank(exitFailed, "publish", "another holder", "alice")
 	c.atBank("rotate-ca", "begin")
 	if out := c.Run("credentials", "refresh", "--connection", monitor); out.Code == 0 {
 		t.Error("the monitor has taken the name")
@@ -97,7 +97,7 @@ func TestAUserWithAReadOnlyFolderGetsThroughARotation(t *testing.T) {
 func TestARenewalMendsACertificateThatStartsInTheFuture(t *testing.T) {
 	c := start(t)
 	c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
-	c.failsAtBank(exitFailed, "renew alice --connection nowhere", "in the future")
+	c.failsAtBank(exitFailed, "renew alice --connection nowhere", "must be logged")
 	c.atBank("renew", "alice")
 	c.MustRun("--connection", c.copyOf(filepath.Join(c.bank, "users", "alice")), "submit", "today")
 }

@@ -23,131 +23,127 @@ func (s *Service) Publish(ctx context.Context, m *tallyv1.PublishRequest) (*tall
 		if err := s.current(ctx); err != nil {
 			return err
 		}
-		stated, err := s.credentials.Trust().Open(pki.Statement{Trust: m.GetAuthorities(), Signatures: m.GetSignatures()})
+		stated, keys, err := openStatements(s.credentials.Trust(), m)
 		if err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err.Error())
 		}
 		if own := pki.CertificateFrom(ctx); own != nil && pki.Revocations(m.GetRevoked()).Covers(own) {
 			return connect.Errorf(connect.CodeFailedPrecondition, "the folder revokes %s, who cannot revoke itself; have another admin publish it, whom you can issue with --role admin", asker)
 		}
-		s.Logger.Info("asked to log the operator's CAs and revocations", "by", asker)
-		err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return publishedHolders(facts, m) })
-		if err == nil {
-			err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) {
-				return publishedCAs(facts, stated, m, s.Replica.View().Time)
+		s.Logger.Info("asked to log the operator's CAs, keys and revocations", "by", asker)
+		refused := map[string]bool{}
+		steps := []func(*draft) error{
+			func(d *draft) error { d.publishNames(m); return nil },
+			func(d *draft) error { return d.publishCAs(stated, m.GetSignatures()) },
+		}
+		for claims := range slices.Chunk(keys.Claims, rowsPerEntry) {
+			steps = append(steps, func(d *draft) error {
+				for _, claim := range claims {
+					refused[claim.Name] = !d.publishKey(claim, keys.First)
+				}
+				return nil
 			})
 		}
-		for names := range slices.Chunk(m.GetNames(), notesPerEntry) {
-			if err == nil {
-				err = s.change(ctx, asker, func(facts *state.Facts) ([]verify.Change, error) { return notedRenewals(facts, names), nil })
+		if keys.First && !keys.More {
+			steps = append(steps, (*draft).beginListing)
+		}
+		for _, step := range steps {
+			if err := s.change(ctx, asker, step); err != nil {
+				return err
 			}
 		}
 		s.learn(s.Replica.Facts())
-		response.Revoked = s.credentials.Logged().Revoked
-		return err
+		maps.DeleteFunc(refused, func(_ string, was bool) bool { return !was })
+		response.Revoked, response.Listing, response.Refused = s.credentials.Logged().Revoked, s.Replica.Facts().Listing(), slices.Sorted(maps.Keys(refused))
+		return nil
 	})
 }
 
-func publishedCAs(facts *state.Facts, stated pki.Trust, m *tallyv1.PublishRequest, logTime int64) ([]verify.Change, error) {
-	logged, err := trustIn(facts)
-	if err != nil {
-		return nil, err
+// openStatements returns what the root has signed. The command of an earlier release sends no keys, and an admin without the folder sends neither.
+func openStatements(trust pki.Trust, m *tallyv1.PublishRequest) (stated pki.Trust, keys enrol.Keys, err error) {
+	if len(m.GetAuthorities()) == 0 && len(m.GetNames()) == 0 {
+		return stated, keys, nil
+	}
+	stated, err = trust.Open(pki.Statement{Trust: m.GetAuthorities(), Signatures: m.GetSignatures()})
+	if err != nil || len(m.GetKeys()) == 0 {
+		return stated, keys, err
+	}
+	if err = trust.CheckRoot(enrol.KeysPurpose, m.GetKeys(), m.GetKeySignatures()); err == nil {
+		err = json.Unmarshal(m.GetKeys(), &keys)
+	}
+	return stated, keys, err
+}
+
+func (d *draft) publishCAs(stated pki.Trust, signatures [][]byte) error {
+	logged, err := trustIn(d.facts)
+	if err != nil || stated.IsEmpty() {
+		return err
 	}
 	if err := stated.CheckCurrent(logged); err != nil {
-		return nil, connect.NewError(connect.CodeAborted, err.Error())
+		return connect.NewError(connect.CodeAborted, err.Error())
 	}
 	logged.Revoked = nil
 	next := logged.Then(stated)
 	if next.Digest() == logged.Digest() {
-		return nil, nil
+		return nil
 	}
-	row := facts.Get(verify.FactTrust, enrol.AuthoritiesKey)
-	authorities := enrol.Authorities{Trust: next, Signatures: m.GetSignatures(), Retired: enrol.RetiredAt(row)}
+	row := d.facts.Get(verify.FactTrust, enrol.AuthoritiesKey)
+	authorities := enrol.Authorities{Trust: next, Signatures: signatures, Retired: enrol.RetiredAt(row)}
 	if slices.ContainsFunc(logged.Authorities, next.Retired) {
-		authorities.Retired = logTime
+		authorities.Retired = d.now
 	}
 	value, err := json.Marshal(authorities)
-	return []verify.Change{row.Set(value)}, err
+	d.others, d.exclusive = append(d.others, row.Set(value)), true
+	return err
 }
 
-func publishedHolders(facts *state.Facts, m *tallyv1.PublishRequest) ([]verify.Change, error) {
-	logged, err := trustIn(facts)
-	if err != nil {
-		return nil, err
-	}
-	revoked := logged.Revoked.With(m.GetRevoked())
-	// A name that the operator has revoked is free again, unless the folder has issued it anew.
-	rows := map[string][]byte{}
-	for row := range facts.Of(verify.FactHolder) {
-		if holder, _ := enrol.ParseHolder(row); !holder.IsReserved() && revoked.CoversName(row.Key, holder.NewestStart()) {
-			rows[row.Key] = nil
-			maps.Copy(revoked, holder.Early(time.Now()))
-		}
-	}
+// latestRevocation leaves every name a next tenure, whatever an admin sends.
+var latestRevocation = time.Date(9000, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// publishNames logs the folder's revocations, and keeps its names from others where no key of theirs does.
+func (d *draft) publishNames(m *tallyv1.PublishRequest) {
+	d.revoke(pki.Revocations(m.GetRevoked()).Until(latestRevocation))
 	for _, named := range m.GetNames() {
 		name, start := named.GetName(), time.UnixMilli(named.GetStartMs())
-		holder, listed := enrol.ParseHolder(facts.Get(verify.FactHolder, name))
-		_, freed := rows[name]
-		switch {
-		case len(named.GetRoles()) == 0 && !listed:
-			revoked = revoked.MarkUsed(name)
-		case len(named.GetRoles()) == 0, revoked.CoversName(name, start), len(named.GetKeys()) > 0 && revoked[named.GetKeys()[0].GetSerial()] != 0:
-		case start.After(time.Now()) && len(named.GetKeys()) > 0 && facts.Rules() >= verify.ThirdRules:
-			// A revocation of the name that reached this far would keep it from any credential until then.
-			if freed || !listed || holder.IsReserved() {
-				holder = enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: revoked.StartFor(name, time.Now()).Unix()}
-			}
-			if note(&holder, named.GetKeys()[0], true) {
-				rows[name] = holder.Encode()
-			}
-		case freed || !listed || holder.IsReserved():
-			rows[name] = enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: start.Unix()}.Encode()
-		case start.Unix() > holder.Start: // a revocation of the name must reach this far, whichever clock was ahead
+		switch holder, taken := d.holder(name); {
+		case len(named.GetRoles()) == 0:
+			d.markUsed(name)
+		case d.facts.Listing(), d.revoked.CoversName(name, pki.Tenure(0).OrDated(start)):
+		case !taken || d.revoked.CoversName(name, holder.NewestTenure()):
+			d.set(name, enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: start.Unix()})
+		case start.Unix() > holder.Start: // Earlier releases revoke a name up to this, whichever clock was ahead.
 			holder.Start = start.Unix()
-			rows[name] = holder.Encode()
+			d.set(name, holder)
 		}
 	}
-	changes := addRevocations(facts, revoked)
-	for _, name := range slices.Sorted(maps.Keys(rows)) {
-		changes = append(changes, facts.Get(verify.FactHolder, name).Set(rows[name]))
-	}
-	for row := range facts.Of(verify.FactRoster) {
-		holder, changed := rows[row.Key]
-		if !changed {
-			holder = facts.Get(verify.FactHolder, row.Key).Value
-		}
-		if len(holder) == 0 && revoked.NameWasRevoked(row.Key) {
-			changes = append(changes, offTheRoster(facts, row.Key)...)
-		}
-	}
-	return changes, nil
 }
 
-// notesPerEntry keeps the renewal of every holder at once under the limit on an entry.
-const notesPerEntry = 500
-
-// notedRenewals records the folder's renewals, so that no other copy of it retires their root unawares.
-func notedRenewals(facts *state.Facts, names []*tallyv1.Holder) (changes []verify.Change) {
-	for _, named := range names {
-		row := facts.Get(verify.FactHolder, named.GetName())
-		holder, listed := enrol.ParseHolder(row)
-		if listed && len(named.GetNoted()) > 0 && note(&holder, named.GetNoted()[0], false) {
-			changes = append(changes, row.Set(holder.Encode()))
+// publishKey lists one of the root's keys. If another holder has its name, it revokes the key and returns false.
+func (d *draft) publishKey(claim enrol.Claim, first bool) (welcome bool) {
+	claim.Published = true
+	holder, _ := d.holder(claim.Name)
+	switch place := holder.Find(claim.Key); {
+	case !d.facts.Listing():
+		if first && !holder.HasSerial(claim.Serial) && !claim.IsRevoked(claim.Name, d.revoked) {
+			d.set(claim.Name, holder.Without(claim.Name, d.revoked).With(claim, d.now))
 		}
-	}
-	return changes
-}
-
-// note reports whether a certificate is news to a row. A row keeps the last few, and every early one.
-func note(holder *enrol.Holder, key *tallyv1.HolderKey, early bool) bool {
-	if slices.ContainsFunc(holder.Noted, func(noted enrol.Noted) bool { return noted.Serial == key.GetSerial() }) {
+	case place >= 0:
+		holder.Keys[place].Published = true
+		d.set(claim.Name, holder)
+	case claim.Tenure == 0 || claim.End*1000 < d.now || holder.HasSerial(claim.Serial):
+	case d.apply(claim) == enrol.Unlisted:
+		d.revoke(pki.Revocations{claim.Serial: d.now / 1000})
 		return false
 	}
-	if len(holder.Noted) >= maxKeys {
-		if oldest := slices.IndexFunc(holder.Noted, func(noted enrol.Noted) bool { return !noted.Early }); oldest >= 0 {
-			holder.Noted = slices.Delete(holder.Noted, oldest, oldest+1)
-		}
-	}
-	holder.Noted = append(holder.Noted, enrol.Noted{Serial: key.GetSerial(), Root: int(key.GetRoot()), Early: early})
 	return true
+}
+
+func (d *draft) beginListing() error {
+	if d.facts.Rules() < verify.FifthRules {
+		return state.ErrNotSwitched
+	}
+	if !d.facts.Listing() {
+		d.others, d.revokes = append(d.others, state.BeginListing()), true // Earlier releases left revoked keys in their rows.
+	}
+	return nil
 }

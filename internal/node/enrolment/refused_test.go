@@ -49,27 +49,25 @@ func certificateIn(folder string) *x509.Certificate {
 	return logtest.Must(pki.ReadCertificate(filepath.Join(folder, config.CredentialFile)))
 }
 
-// redate signs the credential in a folder again with the bank's root, after an edit, and has the bank's record agree.
+// redate renews the credential in a folder with the bank's root, after an edit. Only the bank's records know of that.
 func (c cluster) redate(folder string, edit func(*x509.Certificate)) {
 	path := filepath.Join(c.bank, pki.AuthorityFile)
-	var records map[string]any
 	var keys struct {
 		Signers []struct{ Certificate, Key []byte }
 	}
 	raw := logtest.Must(os.ReadFile(path))
-	testkit.Must(c.t, json.Unmarshal(raw, &records))
 	testkit.Must(c.t, json.Unmarshal(raw, &keys))
 	template, key := certificateIn(folder), logtest.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template.RawSubject, template.Subject.SerialNumber = nil, fmt.Sprint(pki.TenureOf(template).Renewed())
 	edit(template)
+	template.SerialNumber = nil
 	root, rootKey := logtest.Must(x509.ParseCertificate(keys.Signers[0].Certificate)), logtest.Must(x509.ParsePKCS8PrivateKey(keys.Signers[0].Key))
 	made := logtest.Must(x509.ParseCertificate(logtest.Must(x509.CreateCertificate(rand.Reader, template, root, key.Public(), rootKey))))
 	testkit.Must(c.t, pki.WriteCredential(filepath.Join(folder, config.CredentialFile), made, key))
-	for _, issued := range records["issued"].([]any) {
-		if record := issued.(map[string]any); record["serial"] == pki.Serial(made) {
-			record["start"], record["expires"], record["fingerprint"] = made.NotBefore, made.NotAfter, pki.Fingerprint(made)
-		}
-	}
-	testkit.Must(c.t, os.WriteFile(path, logtest.Must(json.Marshal(records)), 0o600))
+	authority := logtest.Must(pki.OpenAuthority(c.bank))
+	defer authority.Close()
+	authority.Recognize(made)
+	testkit.Must(c.t, authority.Save())
 }
 
 // post makes a JSON call, and calls sent once that is on its way or has failed.
@@ -185,7 +183,7 @@ func TestARevocationCoversWhatAFasterClockIssued(t *testing.T) {
 }
 
 func TestARenewalThatCannotAskTheLogUndoesNoRevocation(t *testing.T) {
-	c := start(t)
+	c := startPlain(t)
 	c.issue("alice")
 	c.MustRun("credentials", "revoke", "alice")
 	for second := time.Now().Unix(); time.Now().Unix() == second; { // certificates are dated in seconds
@@ -196,8 +194,9 @@ func TestARenewalThatCannotAskTheLogUndoesNoRevocation(t *testing.T) {
 }
 
 func TestARotationRevokesAKeyThatACopyOfTheRootHasMade(t *testing.T) {
-	c := start(t)
+	c := startPlain(t)
 	alice, copied := c.issue("alice"), c.copyOf(c.bank)
+	c.atBank("delegate")
 	c.MustRun("credentials", "--dir", copied, "--connection", "nowhere", "renew", "alice")
 	second := filepath.Join(copied, "users", "alice")
 	c.atBank("rotate-ca", "begin")
@@ -209,7 +208,8 @@ func TestARotationRevokesAKeyThatACopyOfTheRootHasMade(t *testing.T) {
 	}
 	c.atBank("rotate-ca", "finish")
 	c.awaitRefusedBy(second, c.Voters...)
-	c.MustRun("--connection", alice, "submit", "still here")
+	c.MustRun("--connection", c.issue("alice", "--same-holder"), "submit", "back") // The second key may have replaced hers.
+	c.awaitRefusedBy(second, c.Voters...)
 }
 
 func TestAFormerClientsNameGoesOnlyToTheSameHolder(t *testing.T) {
@@ -236,17 +236,6 @@ func TestAnOldCopyOfTheFolderIssuesNoNameThatIsInUse(t *testing.T) {
 	c.JoinUser("alice", pki.Client)
 	old.failsAtBank(exitFailed, "issue alice --role client", "already has a credential")
 	c.failsAtBank(exitFailed, "issue alice --role client --connection nowhere", "cannot be asked")
-}
-
-func TestANameThatOneCopyOfTheFolderHasReservedIsRefusedToAnother(t *testing.T) {
-	c := startPlain(t)
-	other, obstacle := cluster{c.Cluster, t, c.copyOf(c.bank)}, filepath.Join(c.bank, "users", "bob")
-	testkit.Must(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
-	testkit.Must(t, os.WriteFile(obstacle, nil, 0o600)) // So the first gets no further than the reservation.
-	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
-	other.failsAtBank(exitFailed, "issue bob --role client", "already has a credential")
-	testkit.Must(t, os.Remove(obstacle))
-	c.issue("bob")
 }
 
 func TestNoAdminRevokesItsOwnSerialNumber(t *testing.T) {

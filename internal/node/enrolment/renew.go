@@ -1,7 +1,9 @@
 package enrolment
 
 import (
+	"bytes"
 	"context"
+	"crypto/ecdsa"
 	"crypto/x509"
 	"errors"
 	"net"
@@ -9,16 +11,16 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"golang.org/x/time/rate"
 
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
-	"tally/internal/state"
 	"tally/verify"
 )
 
-// maxKeys bounds a holder's row. It has several only if the operator renewed its folder as well.
-const maxKeys = 4
+// A voter lists so many new keys of one name at once, and then one at this pace.
+const rekeyBurst, rekeyEvery = 8, 10 * time.Second
 
 // renewalPatience is how long the renewal of a listed key waits for the log.
 const renewalPatience = 2 * time.Second
@@ -26,56 +28,61 @@ const renewalPatience = 2 * time.Second
 // proofPause is how often a renewal looks whether its row can be proved.
 const proofPause = 20 * time.Millisecond
 
-// renew certifies a key again. That of a certificate which the root issued is listed first.
+// renew gives a holder its next certificate. A key that the root has certified is listed first.
 func (s *Service) renew(ctx context.Context, r enrol.Renewal) ([]byte, error) {
 	issuer, err := s.issuer()
 	if err != nil {
 		return nil, err
 	}
-	cluster := s.Keeper.Genesis.ID()
-	old, err := x509.ParseCertificate(r.Certificate)
-	if err != nil || !pki.Signed(old, enrol.RenewPurpose, cluster[:], r.Signature) {
-		return nil, denied("the request is not signed by the certificate's key")
-	}
-	if err := s.list(ctx, old); err != nil {
-		return nil, err
-	}
-	if err := s.awaitProof(ctx, old); err != nil {
-		return nil, err
-	}
-	row := s.Replica.Facts().Get(verify.FactHolder, old.Subject.CommonName)
-	patient, cancel := context.WithTimeout(ctx, renewalPatience)
-	defer cancel()
-	certificate, err := s.logRenewal(patient, issuer, old)
-	if _, refused := errors.AsType[*connect.Error](err); err == nil || refused {
-		return certificate, err
-	}
-	// The log may be waiting for this very holder. With its listed end, the certificate adds nothing to what the row allows.
-	made, _, err := s.renewal(issuer, row, old, false)
+	asked, err := s.readRenewal(r)
 	if err != nil {
 		return nil, err
 	}
-	s.unlogged.Store(string(pki.Fingerprint(made)), made)
+	asked.issuer = issuer
+	if err := s.list(ctx, asked); err != nil {
+		return nil, err
+	}
+	if err := s.awaitProof(ctx, asked.old); err != nil {
+		return nil, err
+	}
+	// Each new key costs every node a change of the facts.
+	if pace, _ := s.rekeys.LoadOrStore(asked.Name, rate.NewLimiter(rate.Every(rekeyEvery), rekeyBurst)); asked.key != nil && !pace.(*rate.Limiter).Allow() {
+		return nil, errors.New("this holder has asked for several new keys just now; ask again later")
+	}
+	view := s.Replica.View()
+	patient, cancel := context.WithTimeout(ctx, renewalPatience)
+	defer cancel()
+	certificate, err := s.logRenewal(patient, asked)
+	if _, refused := errors.AsType[*connect.Error](err); err == nil || refused || s.credentials.Trust().Check(asked.old) == nil && !s.issuerIsRevoked(asked.old) {
+		return certificate, err
+	}
+	// Nobody takes its certificate, and the log may be waiting for this very holder.
+	// With its listed key and end, a new one adds nothing to what the row allows.
+	d, err := newDraft(view.Facts, view.Time)
+	if err != nil {
+		return nil, err
+	}
+	asked.key, asked.unlogged = nil, true
+	made, err := s.draftRenewal(d, asked)
+	if err != nil {
+		return nil, err
+	}
+	s.unlogged.Store(string(asked.Fingerprint), made)
 	return made.Raw, nil
 }
 
 // list logs a key in its holder's row, unless it is there. That does not yet count the holder as renewed.
-func (s *Service) list(ctx context.Context, old *x509.Certificate) error {
-	name := old.Subject.CommonName
-	if enrol.Lists(s.Replica.Facts().Get(verify.FactHolder, name), old) {
+func (s *Service) list(ctx context.Context, asked renewal) error {
+	if enrol.Lists(s.Replica.Facts().Get(verify.FactHolder, asked.Name), asked.Fingerprint) {
 		return nil
 	}
 	// Its root may have been retired, or its name revoked, in what this voter has yet to copy.
 	if err := s.current(ctx); err != nil {
 		return err
 	}
-	return s.change(ctx, name, func(facts *state.Facts) ([]verify.Change, error) {
-		row := facts.Get(verify.FactHolder, name)
-		holder, _, err := s.standing(row, old)
-		if err != nil || enrol.Lists(row, old) {
-			return nil, err
-		}
-		return []verify.Change{row.Set(holder.Encode())}, nil
+	return s.change(ctx, asked.Name, func(d *draft) error {
+		_, _, err := s.renewable(d, asked)
+		return err
 	})
 }
 
@@ -86,7 +93,7 @@ func (s *Service) awaitProof(ctx context.Context, old *x509.Certificate) error {
 		return nil //nolint:nilerr // Its holder has nothing to lose.
 	}
 	for {
-		if proof, err := s.Replica.ProveFact(verify.FactHolder, old.Subject.CommonName); err == nil && enrol.Lists(proof.Fact, old) {
+		if proof, err := s.Replica.ProveFact(verify.FactHolder, old.Subject.CommonName); err == nil && enrol.Lists(proof.Fact, pki.Fingerprint(old)) {
 			return nil
 		}
 		if !wait.Sleep(ctx, proofPause) {
@@ -95,50 +102,82 @@ func (s *Service) awaitProof(ctx context.Context, old *x509.Certificate) error {
 	}
 }
 
-func (s *Service) logRenewal(ctx context.Context, issuer pki.Issuer, old *x509.Certificate) (certificate []byte, _ error) {
-	err := s.change(ctx, old.Subject.CommonName, func(facts *state.Facts) ([]verify.Change, error) {
-		row := facts.Get(verify.FactHolder, old.Subject.CommonName)
-		made, holder, err := s.renewal(issuer, row, old, true)
-		if err != nil {
-			return nil, err
+func (s *Service) issuerIsRevoked(certificate *x509.Certificate) bool {
+	trust := s.credentials.Trust()
+	return slices.ContainsFunc(trust.Issuers, func(issuer *x509.Certificate) bool {
+		return trust.Revoked.Covers(issuer) && certificate.CheckSignatureFrom(issuer) == nil
+	})
+}
+
+// renewal is a request that the key of its old certificate has signed. No CA need have signed that one.
+type renewal struct {
+	enrol.Claim
+	old      *x509.Certificate
+	key      *ecdsa.PublicKey // nil to keep the old one
+	issuer   pki.Issuer
+	unlogged bool
+}
+
+func (s *Service) readRenewal(r enrol.Renewal) (asked renewal, err error) {
+	cluster := s.Keeper.Genesis.ID()
+	asked.old, err = x509.ParseCertificate(r.Certificate)
+	if r.Key == nil {
+		r.KeySignature = r.Signature
+	}
+	if err != nil || !pki.Signed(asked.old, enrol.RenewPurpose, slices.Concat(cluster[:], r.Key), r.KeySignature) {
+		return asked, denied("the request is not signed by the certificate's key")
+	}
+	if asked.Claim = enrol.ClaimOf(asked.old); r.Key != nil && s.Replica.Facts().Listing() && !bytes.Equal(r.Key, asked.old.RawSubjectPublicKeyInfo) {
+		asked.key, err = parseKey(r.Key)
+	}
+	return asked, err
+}
+
+func (s *Service) logRenewal(ctx context.Context, asked renewal) (certificate []byte, _ error) {
+	err := s.change(ctx, asked.Name, func(d *draft) error {
+		made, err := s.draftRenewal(d, asked)
+		if err == nil {
+			certificate = made.Raw
 		}
-		certificate = made.Raw
-		if value := holder.Encode(); !slices.Equal(value, row.Value) {
-			return []verify.Change{row.Set(value)}, nil
-		}
-		return nil, nil
+		return err
 	})
 	return certificate, err
 }
 
-// renewal makes the next certificate of a key, and returns the row that goes with it.
-func (s *Service) renewal(issuer pki.Issuer, row verify.Fact, old *x509.Certificate, extend bool) (*x509.Certificate, enrol.Holder, error) {
-	holder, place, err := s.standing(row, old)
+// draftRenewal makes the next certificate, and the row that goes with it.
+func (s *Service) draftRenewal(d *draft, asked renewal) (*x509.Certificate, error) {
+	holder, place, err := s.renewable(d, asked)
 	if err != nil {
-		return nil, holder, err
+		return nil, err
 	}
 	members := s.Replica.Trust().History().Membership()
-	if seat, seated := members.SeatOf(row.Key); seated {
+	if seat, seated := members.SeatOf(asked.Name); seated {
 		if host, _, _ := net.SplitHostPort(members.Seats[seat].Address); !slices.Contains(holder.Hosts, host) {
 			holder.Hosts = append(holder.Hosts, host)
 		}
 	}
-	request, err := requestOf(row.Key, holder)
+	next := holder.Keys[place]
+	request, err := requestOf(asked.Name, enrol.Holder{Roles: asked.Roles, Hosts: holder.Hosts, Tenure: next.Tenure})
 	if err != nil {
-		return nil, holder, err
+		return nil, err
 	}
-	listed := holder.Keys[place]
-	start, end := time.Unix(listed.Start, 0), time.Unix(listed.End, 0)
-	short := listed.Root == 0 && holder.Lifetime > 0 && holder.Lifetime < pki.DefaultLifetime
-	// A renewal that extends by under a day is not worth an entry, which also bounds what one holder can log.
-	if full := time.Now().Add(pki.DefaultLifetime); extend && !short && pki.IsLasting(start, end) && full.Sub(end) > 24*time.Hour {
+	start, end := time.Unix(next.Start, 0), time.Unix(next.End, 0)
+	short := next.Root == 0 && holder.Lifetime > 0 && holder.Lifetime < pki.DefaultLifetime
+	// A renewal that extends by under a day is not worth an entry.
+	if full := time.Now().Add(pki.DefaultLifetime); !asked.unlogged && !short && pki.IsLasting(start, end) && full.Sub(end) > 24*time.Hour {
 		end = full
 	}
-	made, err := issuer.Certify(request, old.PublicKey, old.SerialNumber, start, end)
-	if err == nil {
-		holder.Keys[place].End, holder.Keys[place].Generation = end.Unix(), pki.Generation(made)
+	key := asked.old.PublicKey
+	if asked.key != nil {
+		key = asked.key
 	}
-	return made, holder, err
+	made, err := asked.issuer.Certify(request, key, asked.old.SerialNumber, start, end)
+	if err != nil {
+		return nil, err
+	}
+	next.Fingerprint, next.End, next.Generation = pki.Fingerprint(made), end.Unix(), pki.Generation(made)
+	d.set(asked.Name, holder.Renewed(place, next, d.now))
+	return made, nil
 }
 
 // keepLoggingRenewals notes in their rows the renewals that were handed over while the log was stopped.
@@ -155,46 +194,42 @@ func (s *Service) keepLoggingRenewals(ctx context.Context) {
 func (s *Service) logGeneration(ctx context.Context, made *x509.Certificate) error {
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
-	return s.change(ctx, made.Subject.CommonName, func(facts *state.Facts) ([]verify.Change, error) {
-		row := facts.Get(verify.FactHolder, made.Subject.CommonName)
-		holder, _ := enrol.ParseHolder(row)
-		place := holder.Find(made)
-		if place < 0 || holder.Keys[place].Generation >= pki.Generation(made) {
-			return nil, nil
+	return s.change(ctx, made.Subject.CommonName, func(d *draft) error {
+		holder, _ := d.holder(made.Subject.CommonName)
+		if place := holder.Find(enrol.KeyOf(made)); place >= 0 {
+			holder.Keys[place].Generation = max(holder.Keys[place].Generation, pki.Generation(made))
+			d.set(made.Subject.CommonName, holder)
 		}
-		holder.Keys[place].Generation = pki.Generation(made)
-		return []verify.Change{row.Set(holder.Encode())}, nil
+		return nil
 	})
 }
 
-// standing returns the holder of a certificate that may be renewed, and the place of its key.
-func (s *Service) standing(row verify.Fact, old *x509.Certificate) (holder enrol.Holder, place int, _ error) {
-	if s.credentials.Trust().Revoked.Covers(old) {
-		return holder, 0, denied("the certificate of %s is revoked", row.Key)
-	}
-	holder, _ = enrol.ParseHolder(row)
-	place = holder.Find(old)
-	if place >= 0 {
-		if time.Now().Unix() > holder.Keys[place].End {
-			return holder, 0, denied("the certificate of %s has expired; %s", row.Key, pki.AfterExpiry(old))
+// renewable returns the holder of a certificate that may be renewed, and the place of its key.
+func (s *Service) renewable(d *draft, asked renewal) (holder enrol.Holder, place int, _ error) {
+	trust := s.credentials.Trust()
+	// A listed fingerprint proves itself, even if the CA of its certificate has been retired.
+	if !enrol.Lists(d.row(asked.Name), asked.Fingerprint) {
+		if err := trust.Check(asked.old); err != nil {
+			return holder, 0, denied("%v", err)
 		}
-		return holder, place, nil
-	}
-	if pki.Generation(old) > 0 {
-		return holder, 0, denied("the log does not list that key for %s", row.Key)
-	}
-	id, err := s.credentials.Verify(old)
-	if err != nil {
-		return holder, 0, denied("%v", err)
-	}
-	// The root's word replaces a row of other roles, unless that would lock out its holder.
-	if !slices.Equal(holder.Roles, id.Roles.Names()) {
-		if describe(row.Key, holder, s.credentials.Trust()).GetState() == "enrolled" {
-			return holder, 0, denied("another holder has enrolled as %s, with other roles; revoke the serial number of one of the two", row.Key)
+		if !d.facts.Listing() && asked.Tenure <= 0 { // Until the first list, the root's word is enough.
+			asked.Tenure = d.revoked.NextTenure(asked.Name)
 		}
-		holder = enrol.Holder{Roles: id.Roles.Names(), Start: holder.NewestStart().Unix(), Noted: holder.Noted}
+		d.apply(asked.Claim)
 	}
-	holder.Hosts = pki.HostsOf(old)
-	holder.Keys = append(holder.Keys[max(0, len(holder.Keys)-maxKeys+1):], keyOf(old))
-	return holder, len(holder.Keys) - 1, nil
+	holder, _ = d.holder(asked.Name)
+	if place = holder.Find(asked.Key); place < 0 {
+		return holder, 0, denied("%v", pki.Unlisted(asked.old))
+	}
+	listed := &holder.Keys[place]
+	if listed.Fingerprint == nil { // The first list had only its serial number.
+		*listed = asked.Key
+	}
+	switch {
+	case listed.IsRevoked(asked.Name, trust.Revoked):
+		return holder, 0, denied("the certificate of %s is revoked", asked.Name)
+	case time.Now().Unix() > listed.End:
+		return holder, 0, denied("the certificate of %s has expired; %s", asked.Name, pki.AfterExpiry(asked.old))
+	}
+	return holder, place, nil
 }

@@ -2,11 +2,9 @@ package enrolment_test
 
 import (
 	"bytes"
-	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,46 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
-
-	"tally/internal/api/gen/tallyv1"
-	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/cli"
-	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
-
-func TestAnOldCopyOfTheFolderLearnsFromTheAdminsSettingsThatTheVotersIssue(t *testing.T) {
-	c := startPlain(t)
-	old := cluster{c.Cluster, t, c.copyOf(c.bank)}
-	testkit.Must(t, os.CopyFS(filepath.Join(old.bank, "users", "admin"), os.DirFS(c.UserDir("admin"))))
-	c.atBank("delegate")
-	c.JoinUser("alice", pki.Client)
-	for _, n := range c.Voters {
-		n.Stop()
-	}
-	old.failsAtBank(exitUnavailable, "issue alice --role client --timeout 1s", "cannot be asked")
-}
-
-func TestAFolderThatIsOverADayOldIssuesNoClientWhileNoNodeAnswers(t *testing.T) {
-	c := startPlain(t)
-	c.redate(c.issue("bob"), func(certificate *x509.Certificate) {
-		certificate.NotBefore = certificate.NotBefore.Add(-25 * time.Hour)
-	})
-	old, oldAdmin := cluster{c.Cluster, t, c.copyOf(c.bank)}, c.copyOf(c.UserDir("admin"))
-	c.atBank("delegate")
-	c.JoinUser("alice", pki.Client)
-	for _, n := range c.Voters {
-		n.Stop()
-	}
-	old.failsAtBank(exitUnavailable, "issue alice --role client --timeout 1s --connection "+oldAdmin, "cannot be asked")
-	old.issue("alice", "--same-holder", "--timeout", "1s", "--connection", oldAdmin)
-	old.atBank("issue", "watcher", "--role", "monitor", "--timeout", "1s", "--connection", oldAdmin)
-}
 
 func TestAnInvitationEndsWithTheRevocationOfItsAdmin(t *testing.T) {
 	c := start(t)
@@ -142,42 +106,4 @@ func TestARetiredVoterThatCannotStartErasesItsKeys(t *testing.T) {
 	if erases(seated.DataDir) {
 		t.Error("it has erased the keys of a voter that holds a seat")
 	}
-}
-
-// slowVoter answers like a voter whose clock is 30 days behind.
-type slowVoter struct {
-	tallyv1connect.UnimplementedAdminServiceHandler
-	status *tallyv1.NodeStatus
-}
-
-func (v slowVoter) GetStatus(context.Context, *tallyv1.GetStatusRequest) (*tallyv1.GetStatusResponse, error) {
-	return &tallyv1.GetStatusResponse{Node: v.status}, nil
-}
-
-func TestAClockDaysAheadOfTheVotersRevokesNothingInTheFolder(t *testing.T) {
-	c := start(t)
-	alice, a := c.issue("alice"), c.Voters[0]
-	status := a.Status()
-	status.ClockMs = time.Now().AddDate(0, 0, -30).UnixMilli()
-	for _, n := range c.Voters {
-		n.Stop()
-	}
-	server, web := connect.NewServer(), http.NewServeMux()
-	tallyv1connect.RegisterAdminServiceHandler(server, slowVoter{status: status})
-	connecthttp.Mount(web, server)
-	party := logtest.Must(logtest.Must(config.ReadNode(a.Dir)).Load())
-	listener := logtest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", a.Address))
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = party.Transport(nil).Serve(t.Context(), listener, web) })
-	t.Cleanup(serving.Wait)
-
-	// On a starved host the command gives up on the voter's clock, and so each try has its own copy of the folder.
-	c.Await(func() error {
-		bank := c.copyOf(c.bank)
-		out := c.Run("credentials", "--dir", bank, "revoke", "alice")
-		if !strings.Contains(out.Stderr, "ahead of the voters") || logtest.Must(pki.ReadCAFile(filepath.Join(bank, pki.CAFile))).Revoked.Covers(certificateIn(alice)) {
-			return fmt.Errorf("it has revoked her: %+v", out)
-		}
-		return nil
-	})
 }

@@ -35,6 +35,7 @@ type Config struct {
 	Seeds     []string // nodes to ask besides the voters that the log names
 	Thin      bool
 	Voter     *voter.Voter // nil on a learner
+	Keys      mesh.Keys
 	// Guard wraps each handler that sends the log to a caller.
 	Guard func(func(*transport.Conn)) func(*transport.Conn)
 
@@ -65,8 +66,8 @@ func New(cfg Config) *Learner {
 		Learners: func() []string { return l.mesh.Peers() }, Snapshot: l.replaceLog, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	stripes := mesh.Config{
-		Proxied: !cfg.Transport.Direct(),
-		Log:     log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
+		Proxied: !cfg.Transport.Direct(), Keys: cfg.Keys,
+		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
 	ranges.Doubts = func(c verify.Certificate, address string, peer pki.Identity) bool {

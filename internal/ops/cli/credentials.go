@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
@@ -26,6 +25,11 @@ func (a *app) credentialsCommand() *cobra.Command {
 with its root key. Nodes and clients notice a replaced credential.pem or ca.pem within a second, with no restart.`
 	command.PersistentFlags().String("dir", ".", "the folder that tally init made")
 	return command
+}
+
+// hasSite reports whether a credentials subcommand was given the operator's folder, or runs in it.
+func hasSite(command *cobra.Command) bool {
+	return exists(pki.AuthorityFile) || command.Flag("dir").Changed
 }
 
 // withSite runs a credentials subcommand on the open folder.
@@ -74,35 +78,29 @@ func (a *app) issueCommand() *cobra.Command {
 	return command
 }
 
-// issue asks the log first, since the folder may be an old copy, and tells it afterwards when the certificate starts.
+// issue asks the log first, since the folder may be an old copy, and has it list the key afterwards.
 func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.Holder) (string, error) {
 	if err := config.CheckHolder(holder.Identity, holder.Address); err != nil {
 		return "", err
 	}
-	inForce, unloaded := a.settingsInForce(s)
 	untold := a.tell(ctx, s, dir)
-	if untold != nil && unloaded == nil { // They may have been in use since the folder was copied, unlike its own admin's.
-		untold = cmp.Or(s.Learn(inForce.Credentials.Logged()), untold)
+	if untold == nil {
+		untold = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+			return site.CheckFree(ctx, cluster, holder)
+		})
 	}
 	if errors.Is(untold, pki.ErrOldCopy) {
 		return "", untold
 	}
-	if err := s.CheckIssue(holder); err != nil {
+	switch err := s.CheckIssue(holder); {
+	case err != nil:
 		return "", err
-	}
-	unreserved := untold
-	if untold == nil {
-		unreserved = a.reserve(ctx, s, dir, holder)
-	}
-	// A folder that knows of no issuing CAs may be a copy from before them, unless it is too new for that.
-	unanswered := !errors.Is(unreserved, errNoAdmin) && !errors.Is(unreserved, operator.ErrCannotLog)
-	mayHaveEnrolled := delegated(s) || unanswered && !s.IsNew()
-	switch {
-	case errors.Is(unreserved, operator.ErrNameTaken):
-		return "", unreserved
-	case unreserved != nil && mayHaveEnrolled && holder.Roles.Has(pki.Client) && !holder.SameHolder:
+	case errors.Is(untold, site.ErrNameTaken):
+		return "", untold
+	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.Client):
+	case delegated(s), !s.Listing():
 		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
-			"try again once it runs, or add --same-holder: %w", holder.Name, unreserved)
+			"try again once it runs, or add --same-holder: %w", holder.Name, untold)
 	}
 	folder, err := s.Issue(holder)
 	if err != nil {
@@ -111,36 +109,17 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	if untold == nil {
 		untold = a.tell(ctx, s, dir)
 	}
-	if untold != nil && !errors.Is(untold, operator.ErrCannotLog) {
+	if last := s.Issued()[len(s.Issued())-1]; !last.Revoked.IsZero() {
+		return "", enrol.UsedName(holder.Name)
+	}
+	switch {
+	case untold == nil, errors.Is(untold, operator.ErrCannotLog):
+	case s.Listing():
+		fmt.Fprintf(a.stderr, "The log could not be asked. It lists this key at its first use, unless %s turns out to have another holder.\n", plain(holder.Name))
+	default:
 		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
 	}
 	return folder, nil
-}
-
-// settingsInForce loads those that other commands would use, if they are of the folder's cluster.
-func (a *app) settingsInForce(s *site.Site) (c connection, _ error) {
-	path, err := a.findConnection()
-	if err == nil {
-		c, err = loadConnection(path)
-	}
-	if err != nil {
-		return c, err
-	}
-	return c, checkLineage(s, c)
-}
-
-// reserve keeps the log from inviting a name that the folder is about to issue, and the folder from issuing one that the log knows.
-func (a *app) reserve(ctx context.Context, s *site.Site, dir string, holder site.Holder) error {
-	ctx, cancel := context.WithTimeout(ctx, maxTelling)
-	defer cancel()
-	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-		return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
-			_, err := voter.Invite(ctx, &tallyv1.InviteRequest{
-				Name: holder.Name, Roles: holder.Roles.Names(), Address: holder.Address, SameHolder: holder.SameHolder, Reserver: s.Copy(),
-			})
-			return err
-		})
-	})
 }
 
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
@@ -215,7 +194,7 @@ func (a *app) renewCommand() *cobra.Command {
 				fmt.Fprintf(a.stderr, "Only this folder knows of the renewal. Once the log runs: tally credentials publish --dir %s\n", plain(dir))
 			}
 			return a.print(map[string]any{"folders": folders}, func(w io.Writer) {
-				fmt.Fprintln(w, "Renewed. Copy credential.pem from each folder to its holder; nothing needs a restart.")
+				fmt.Fprintln(w, "Renewed. Copy credential.pem from each folder to its holder; nothing needs a restart. Its first use ends the old key.")
 				for _, folder := range folders {
 					fmt.Fprintln(w, " ", plain(folder))
 				}
@@ -229,4 +208,5 @@ func (a *app) renewCommand() *cobra.Command {
 }
 
 const leftOut = `Holders that joined with a token, or went through a rotation online, are left out: they renew by themselves.
+So are users other than admins, while the log cannot be asked.
 For such a voter that has expired, run: tally credentials issue NAME --role voter --address HOST:PORT --same-holder`

@@ -65,7 +65,12 @@ func (a *app) online(ctx context.Context, s *site.Site, dir string, use func(con
 		if err := s.Learn(c.Credentials.Logged()); err != nil {
 			return err
 		}
-		return use(ctx, cluster)
+		known := len(s.Refused())
+		err := use(ctx, cluster)
+		for _, name := range s.Refused()[known:] {
+			fmt.Fprintf(a.stderr, "The log gives the name %s to another holder, so this folder's key for it was never valid, and is now revoked.\n", plain(name))
+		}
+		return err
 	})
 }
 
@@ -83,27 +88,6 @@ func spreading(dir string, untold error) string {
 	}
 	return fmt.Sprintf("It is NOT logged: %s\nSo it holds on a node only once %s is copied there, or after: tally credentials publish --dir %s",
 		plainLines(untold.Error()), plain(filepath.Join(dir, pki.CAFile)), plain(dir))
-}
-
-func (a *app) publishCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "publish",
-		Short:   "Log the changes that were made in the operator's folder while the cluster could not be reached",
-		Example: "  tally credentials publish --dir bank",
-		Args:    cobra.NoArgs,
-		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, _ []string) error {
-			err := a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error {
-				if err := s.Publish(ctx, cluster); err != nil {
-					return err
-				}
-				return s.CheckNames(ctx, cluster)
-			})
-			if err != nil {
-				return err
-			}
-			return a.print(map[string]any{"logged": true}, func(w io.Writer) { fmt.Fprintln(w, "The log holds the folder's CAs and revocations.") })
-		}),
-	}
 }
 
 func (a *app) delegateCommand() *cobra.Command {

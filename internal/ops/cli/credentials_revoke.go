@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +22,6 @@ const settling = time.Second
 // provingTime bounds the wait for the proof of a revocation.
 const provingTime, provingPoll = 5 * time.Second, 100 * time.Millisecond
 
-// clockPatience is how long a revocation in the folder waits to compare this host's clock with the voters'.
-const clockPatience = 2 * time.Second
-
 func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "revoke NAME|SERIAL",
@@ -37,7 +33,7 @@ The command then fails all the same, since the holder is still served until that
   tally credentials revoke alice --dir bank`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			if exists(pki.AuthorityFile) || command.Flag("dir").Changed {
+			if hasSite(command) {
 				return withSite(a.revokeInFolder)(command, args)
 			}
 			err := a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
@@ -85,11 +81,9 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 	// Once the folder holds a revocation, nothing takes it back. Why the log cannot be asked shows below.
 	var refusal error
 	var before int64
-	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		ctx, cancel := context.WithTimeout(ctx, clockPatience)
-		defer cancel()
+	_ = a.asFoldersAdmin(ctx, s, dir, func(_ context.Context, c connection, _ *operator.Operator) error {
 		before = c.Credentials.Trust().Revoked.TimeOf(target)
-		refusal = cmp.Or(pki.CheckNotOwn(target, c.Credentials.Certificate()), s.CheckClock(ctx, cluster))
+		refusal = pki.CheckNotOwn(target, c.Credentials.Certificate())
 		return nil
 	})
 	if refusal != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,10 +47,12 @@ func (a *app) inviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "invite NAME --role ROLE",
 		Short: "Print a one-time token with which a new node or user joins",
-		Long: `Print a one-time token for tally join. It takes the admin role, and not the operator's folder.
+		Long: `Print a one-time token for tally join. It takes the admin role. A new admin or voter, and a name that was used before,
+also take the root key, in --dir.
 Whoever has the token can take the name, so pass it on privately. Inviting a name again replaces its unused token.`,
 		Example: `  tally credentials invite branch-7 --role learner --address branch-7.example:7400
-  tally credentials invite alice --role client`,
+  tally credentials invite alice --role client
+  tally credentials invite deputy --role admin --dir bank`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			roles, err := pki.ParseRoles(request.GetRoles()...)
@@ -63,7 +66,7 @@ Whoever has the token can take the name, so pass it on privately. Inviting a nam
 				return withExit(exitUsage, err)
 			}
 			request.Name, request.ValidMs, request.LifetimeMs = args[0], valid.Milliseconds(), lifetime.Milliseconds()
-			return a.invite(command.Context(), &request)
+			return a.invite(command, pki.Identity{Name: args[0], Roles: roles}, &request)
 		},
 	}
 	holderFlags(command, &request.Roles, &request.Address, &request.SameHolder)
@@ -72,22 +75,39 @@ Whoever has the token can take the name, so pass it on privately. Inviting a nam
 	return command
 }
 
-func (a *app) invite(ctx context.Context, request *tallyv1.InviteRequest) error {
-	return a.asAdmin(ctx, func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		token := enrol.NewToken(c.Genesis.ID(), request.GetName())
+func (a *app) invite(command *cobra.Command, id pki.Identity, request *tallyv1.InviteRequest) error {
+	return a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
+		token := enrol.NewToken(c.Genesis.ID(), id.Name)
 		request.Token = token.Public()
-		err := cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
+		ask := func(voter operator.Registrar) error {
 			response, err := voter.Invite(ctx, request)
 			token.Addresses = response.GetVoters()
 			return err
-		})
+		}
+		err := cluster.AskAVoter(ctx, ask)
+		if err != nil && strings.Contains(err.Error(), enrol.ErrTakesRoot.Error()) && hasSite(command) {
+			if request.Signatures, err = signInvitation(ctx, cluster, command.Flag("dir").Value.String(), id, token); err == nil {
+				err = cluster.AskAVoter(ctx, ask)
+			}
+		}
 		if err != nil {
 			return err
 		}
-		roles, _ := pki.ParseRoles(request.GetRoles()...) // The command has checked them.
-		a.enrol(c.Genesis.ID(), pki.Identity{Name: token.Name, Roles: roles}, request.GetAddress())
+		a.enrol(c.Genesis.ID(), id, request.GetAddress())
 		return a.print(map[string]any{"name": token.Name, "token": token.Text()}, func(w io.Writer) { fmt.Fprintln(w, token.Text()) })
 	})
+}
+
+func signInvitation(ctx context.Context, cluster *operator.Operator, dir string, id pki.Identity, token enrol.Token) ([][]byte, error) {
+	s, err := site.Open(dir)
+	if err != nil {
+		return nil, fmt.Errorf("--dir: %w", err)
+	}
+	defer s.Close()
+	if err := s.Publish(ctx, cluster); err != nil {
+		return nil, err
+	}
+	return s.SignInvitation(id, token.Public())
 }
 
 func (a *app) enrolCommand() *cobra.Command {
@@ -177,12 +197,12 @@ func printHolders(w io.Writer, listing *tallyv1.ListHoldersResponse) {
 			keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial(), ExpiresMs: holder.GetExpiresMs(), Generation: holder.GetGeneration()}}
 		}
 		for _, key := range keys {
-			expires, ca, serial := "-", "-", "-"
+			expires, ca, serial := "-", "-", cmp.Or(key.GetSerial(), "-")
 			if key.GetExpiresMs() > 0 {
 				expires = time.UnixMilli(key.GetExpiresMs()).UTC().Format(time.DateOnly)
 			}
 			if key.GetGeneration() > 0 {
-				ca, serial = fmt.Sprint(key.GetGeneration()), key.GetSerial()
+				ca = fmt.Sprint(key.GetGeneration())
 			}
 			if key.GetGeneration() > 0 && key.GetGeneration() < listing.GetGeneration() {
 				ca += ", behind"
@@ -210,6 +230,9 @@ command do so by themselves. Run it regularly for a folder that only other tools
 			defer cancel()
 			if err := c.Keeper.Refresh(ctx); err != nil {
 				return withExit(exitUnavailable, err)
+			}
+			if err := c.Credentials.Trust().Revoked.Check(c.Credentials.Certificate()); err != nil {
+				return err
 			}
 			expires := c.Credentials.Status().Expires.UTC()
 			return a.print(map[string]any{"expires": expires}, func(w io.Writer) {

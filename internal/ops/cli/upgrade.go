@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ upgrade in memory, and check that the new state comes back whole from its snapsh
 func (a *app) upgradeFinishCommand() *cobra.Command {
 	var leaveLearners, dryRun bool
 	var notaries notaryFlags
+	var keys keyFlags
 	command := &cobra.Command{
 		Use:   "finish",
 		Short: "Put the new build's rules and state machine in force, for good",
@@ -41,7 +43,10 @@ node that still runs the old build stops following the log.
 
 It first asks all three voters, their notaries and every learner for their builds. The exit code is 4 if one could not follow.
 
-A cluster that has no notaries needs --notary for each seat, or --no-notaries. Start the notaries first.`,
+A cluster that has no notaries needs --notary for each seat, or --no-notaries. Start the notaries first.
+
+An upgrade to rules 5 also logs the first list of valid keys, which the root key in --dir signs. Read it with --dry-run.
+The exit code is 4 while a key that the folder has no record of is given to neither --keep nor --drop.`,
 		Example: `  tally upgrade finish
   tally upgrade finish --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400
   tally upgrade finish --dry-run`,
@@ -56,13 +61,15 @@ A cluster that has no notaries needs --notary for each seat, or --no-notaries. S
 					return err
 				}
 				o.Enrol(site.LearnersBeside(string(folder))...)
-				return a.finishUpgrade(ctx, o, notaries, leaveLearners, dryRun)
+				keys.dir = cmp.Or(keys.dir, site.Beside(string(folder)))
+				return a.finishUpgrade(ctx, o, notaries, keys, leaveLearners, dryRun)
 			})
 		},
 	}
 	command.Flags().BoolVar(&leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "make every check, and change nothing")
 	notaries.bind(command, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
+	keys.bind(command)
 	return command
 }
 
@@ -75,45 +82,53 @@ func (a *app) withOperator(ctx context.Context, use func(context.Context, *opera
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
 	err = use(ctx, o)
-	if errors.Is(err, operator.ErrLaggards) {
+	if errors.Is(err, operator.ErrLaggards) || errors.Is(err, site.ErrDoubtful) {
 		return withExit(exitRefused, err)
 	}
 	return orUnavailable(err, exitFailed)
 }
 
-func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags notaryFlags, leaveLearners, dryRun bool) error {
+// upgradeResult is what tally upgrade finish reports.
+type upgradeResult struct {
+	operator.Upgrade
+	Index     *uint64    `json:"index,omitempty"`
+	FirstList *firstList `json:"first_list,omitempty"`
+}
+
+func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags notaryFlags, keys keyFlags, leaveLearners, dryRun bool) error {
+	const unchanged = "Nothing was changed."
 	plan, err := o.PlanUpgrade(ctx)
 	if err != nil {
 		return err
 	}
-	var notaries site.Notaries
-	if plan.Finished() || !plan.Blocked(leaveLearners) {
-		if notaries, err = flags.choose(!plan.Finished() && plan.LacksNotaries()); err == nil {
-			err = o.CheckNotaries(ctx, plan, notaries)
-		}
-		if err != nil {
+	result := upgradeResult{Upgrade: plan}
+	if !plan.Finished() && plan.Blocked(leaveLearners) {
+		return errors.Join(fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards), a.printUpgrade(result, unchanged, dryRun))
+	}
+	notaries, err := flags.choose(!plan.Finished() && plan.LacksNotaries())
+	if err == nil {
+		err = o.CheckNotaries(ctx, plan, notaries)
+	}
+	if err != nil {
+		return err
+	}
+	if result.FirstList, err = a.draftFirstList(ctx, o, plan, keys); result.FirstList != nil {
+		defer result.FirstList.folder.Close()
+	}
+	verdict := fmt.Sprintf("All three voters and %d learners can follow. %s", plan.Learners, unchanged)
+	switch {
+	case errors.Is(err, site.ErrDoubtful):
+		return errors.Join(err, a.printUpgrade(result, unchanged, dryRun))
+	case err != nil:
+		return err
+	case plan.Finished() && result.FirstList == nil:
+		verdict = "No voter has a newer build, so there is nothing to finish."
+	case !dryRun:
+		if verdict, err = result.carryOut(ctx, o); err != nil {
 			return err
 		}
-	}
-	result := struct {
-		operator.Upgrade
-		Index *uint64 `json:"index,omitempty"`
-	}{Upgrade: plan}
-	verdict := fmt.Sprintf("All three voters and %d learners can follow. Nothing was changed.", plan.Learners)
-	switch {
-	case plan.Finished():
-		verdict = "No voter has a newer build, so there is nothing to finish."
-	case plan.Blocked(leaveLearners):
-		verdict = "Nothing was changed."
-		err = fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards)
-	case !dryRun:
-		index, err := o.FinishUpgrade(ctx, plan)
-		if err != nil {
-			return fmt.Errorf("%w\nThe upgrade may still take effect. It is safe to run this command again", err)
-		}
-		result.Index, verdict = &index, fmt.Sprintf("The cluster runs %v from index %d on.", plan.Newest, index)
 	case len(plan.Laggards) > 0:
-		verdict = "Those listed would be left behind. Nothing was changed."
+		verdict = "Those listed would be left behind. " + unchanged
 	}
 	if len(notaries) > 0 && !dryRun {
 		if err := o.InstallNotaries(ctx, notaries); err != nil {
@@ -121,15 +136,45 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags not
 		}
 		verdict += " Each voter has its notary."
 	}
-	return errors.Join(err, a.print(result, func(w io.Writer) {
-		fmt.Fprintf(w, "In force: %v\nNewest build: %v\n", plan.InForce, plan.Newest)
+	return a.printUpgrade(result, verdict, dryRun)
+}
+
+// carryOut logs the new versions and the first list of keys, as far as an earlier run has not.
+func (r *upgradeResult) carryOut(ctx context.Context, o *operator.Operator) (verdict string, _ error) {
+	verdict = fmt.Sprintf("The cluster runs %v.", r.Newest)
+	if !r.Finished() {
+		index, err := o.FinishUpgrade(ctx, r.Upgrade)
+		if err != nil {
+			return "", fmt.Errorf("%w\nThe upgrade may still take effect. It is safe to run this command again", err)
+		}
+		r.Index, verdict = &index, fmt.Sprintf("The cluster runs %v from index %d on.", r.Newest, index)
+	}
+	if list := r.FirstList; list != nil {
+		if err := list.folder.PublishFirstList(ctx, o, list.FirstList); err != nil {
+			return "", fmt.Errorf("%w\nThe new rules are in force, but the keys are not listed yet. Run this command again", err)
+		}
+		verdict += fmt.Sprintf(" The log lists %d keys.", len(list.Keys))
+	}
+	return verdict, nil
+}
+
+func (a *app) printUpgrade(result upgradeResult, verdict string, everyKey bool) error {
+	return a.print(result, func(w io.Writer) {
+		fmt.Fprintf(w, "In force: %v\nNewest build: %v\n", result.InForce, result.Newest)
 		t := newTable(w)
-		for _, l := range plan.Laggards {
+		for _, l := range result.Laggards {
 			t.row(l.Name, l.Address, l.Reason)
 		}
 		t.flush()
+		if list := result.FirstList; list != nil {
+			if everyKey {
+				printKeys(w, "Keys that stay valid:", list.Keys)
+			}
+			printKeys(w, "Keys that are dropped:", list.Dropped)
+			printKeys(w, "Keys in doubt:", list.Doubtful)
+		}
 		fmt.Fprintln(w, verdict)
-	}))
+	})
 }
 
 func (a *app) boundsCommand() *cobra.Command {

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/verify"
@@ -20,32 +22,41 @@ func (s *Site) Trust() (pki.Trust, error) { return s.authority.Trust() }
 // Learn takes over the logged revocations and issuing CAs. It fails if the folder has missed a rotation.
 func (s *Site) Learn(logged pki.Trust) error { return s.authority.Learn(logged) }
 
-// Publish logs the folder's CAs, revocations and names, so that every node and client learns them, and
+// Publish logs the folder's CAs, revocations, names and newest keys, so that every node and client learns them, and
 // takes over the revocations that were logged without this folder.
 func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
-	trust, trustErr := s.authority.Trust()
-	statement, stateErr := s.authority.State()
-	if err := errors.Join(trustErr, stateErr); err != nil {
+	var keys enrol.Keys
+	for _, issued := range s.authority.Latest() {
+		keys.Claims = append(keys.Claims, s.claimOf(issued))
+	}
+	return s.publish(ctx, cluster, keys)
+}
+
+func (s *Site) claimOf(issued pki.Issued) enrol.Claim {
+	return enrol.Claim{Name: issued.Name, Roles: issued.Roles, Hosts: issued.Hosts, Key: enrol.Key{
+		Fingerprint: issued.Fingerprint, Serial: issued.Serial, Start: s.authority.StartOf(issued).Unix(), End: issued.Expires.Unix(), Tenure: issued.Tenure, Root: issued.CA,
+	}}
+}
+
+// keysPerCall keeps a request under a node's limit.
+const keysPerCall = 1000
+
+func (s *Site) publish(ctx context.Context, cluster *operator.Operator, keys enrol.Keys) error {
+	for ; len(keys.Claims) > keysPerCall; keys.Claims = keys.Claims[keysPerCall:] {
+		if err := s.publishPart(ctx, cluster, enrol.Keys{Claims: keys.Claims[:keysPerCall], First: keys.First, More: true}); err != nil {
+			return err
+		}
+	}
+	return s.publishPart(ctx, cluster, keys)
+}
+
+func (s *Site) publishPart(ctx context.Context, cluster *operator.Operator, keys enrol.Keys) error {
+	request, err := s.publication(keys)
+	if err != nil {
 		return err
 	}
-	request := &tallyv1.PublishRequest{Authorities: statement.Trust, Signatures: statement.Signatures, Revoked: trust.Revoked}
-	records := map[string]int{}
-	for _, issued := range s.authority.Issued() {
-		records[issued.Name]++
-	}
-	for _, issued := range s.authority.Latest() {
-		named := &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()}
-		named.Keys = []*tallyv1.HolderKey{{Serial: issued.Serial, Root: uint32(issued.CA)}}
-		if records[issued.Name] > 1 {
-			named.Noted = named.GetKeys()
-		}
-		request.Names = append(request.Names, named)
-	}
-	for _, name := range s.authority.Former() {
-		request.Names = append(request.Names, &tallyv1.Holder{Name: name})
-	}
 	var response *tallyv1.PublishResponse
-	err := cluster.AskAVoter(ctx, func(voter operator.Registrar) (err error) {
+	err = cluster.AskAVoter(ctx, func(voter operator.Registrar) (err error) {
 		response, err = voter.Publish(ctx, request)
 		return err
 	})
@@ -57,8 +68,39 @@ func (s *Site) Publish(ctx context.Context, cluster *operator.Operator) error {
 	if unfollowed := s.follow(cluster.Seats()); err != nil || unfollowed != nil {
 		return cmp.Or(err, unfollowed)
 	}
+	if response.GetListing() {
+		s.authority.NoteListing()
+	}
+	s.refused = append(s.refused, response.GetRefused()...)
 	s.Absorb(response.GetRevoked())
 	return s.Save()
+}
+
+func (s *Site) publication(keys enrol.Keys) (*tallyv1.PublishRequest, error) {
+	trust, trustErr := s.authority.Trust()
+	statement, stateErr := s.authority.State()
+	encoded, encodeErr := json.Marshal(keys)
+	signatures, signErr := s.authority.Sign(enrol.KeysPurpose, encoded)
+	request := &tallyv1.PublishRequest{Authorities: statement.Trust, Signatures: statement.Signatures, Revoked: trust.Revoked, Keys: encoded, KeySignatures: signatures}
+	for _, issued := range s.authority.Latest() {
+		request.Names = append(request.Names, &tallyv1.Holder{Name: issued.Name, Roles: issued.Roles, StartMs: issued.Start.UnixMilli()})
+	}
+	for _, name := range s.authority.Former() {
+		request.Names = append(request.Names, &tallyv1.Holder{Name: name})
+	}
+	return request, errors.Join(trustErr, stateErr, encodeErr, signErr)
+}
+
+// Refused are the names whose keys the log has revoked since Open in place of listing them, because they have other holders.
+func (s *Site) Refused() []string { return s.refused }
+
+// SignInvitation gives the root's consent to one. The folder must know the log's revocations.
+func (s *Site) SignInvitation(id pki.Identity, token []byte) ([][]byte, error) {
+	trust, err := s.authority.Trust()
+	if err != nil {
+		return nil, err
+	}
+	return s.authority.Sign(enrol.InvitationPurpose, enrol.Invitation(id, token, trust.Revoked.NextTenure(id.Name)))
 }
 
 // Absorb adds revocations that were made elsewhere, until Save in memory only.
@@ -66,13 +108,6 @@ func (s *Site) Absorb(revoked pki.Revocations) { s.authority.Absorb(revoked) }
 
 // Save writes what the folder has learned, and gives every holder's folder the CA file.
 func (s *Site) Save() error { return s.spreadCA(s.authority.Save()) }
-
-// CheckClock refuses on a host whose clock is over a day ahead of every voter that answers.
-func (s *Site) CheckClock(ctx context.Context, cluster *operator.Operator) error {
-	_ = cluster.AskAVoter(ctx, func(operator.Registrar) error { return nil }) // with no answer there is nothing to compare
-	s.lead = cluster.ClockLead()
-	return s.checkClock()
-}
 
 // Holders returns what the log says of each name.
 func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.ListHoldersResponse, _ error) {
@@ -83,19 +118,16 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 	return listing, err
 }
 
-// CheckNames fails if the folder has issued a name that the log gives to a holder of other roles, as it can while the log is stopped.
-func (s *Site) CheckNames(ctx context.Context, cluster *operator.Operator) error {
+// ErrNameTaken marks a name that the log gives to somebody else.
+var ErrNameTaken = errors.New("already has a credential")
+
+// CheckFree fails if the log would not list a key that the folder is about to issue.
+func CheckFree(ctx context.Context, cluster *operator.Operator, h Holder) error {
 	listing, err := Holders(ctx, cluster)
-	roles := map[string][]string{}
 	for _, holder := range listing.GetHolders() {
-		if holder.GetState() == "enrolled" || holder.GetState() == "invited" {
-			roles[holder.GetName()] = holder.GetRoles()
-		}
-	}
-	for _, issued := range s.authority.Latest() {
-		if logged, taken := roles[issued.Name]; taken && !slices.Equal(logged, issued.Roles) {
-			err = errors.Join(err, fmt.Errorf("the folder is published, but it has issued %s, which is the name of another holder (%s); "+
-				"issue another name, and run: tally credentials revoke %s --dir %s", issued.Name, listOf(logged), issued.Serial, s.dir))
+		vacant := holder.GetState() == "revoked" || holder.GetState() == "lapsed"
+		if holder.GetName() == h.Name && !vacant && (!h.SameHolder || !slices.Equal(holder.GetRoles(), h.Roles.Names())) {
+			return fmt.Errorf("%s %w; choose another name, or revoke it first", h.Name, ErrNameTaken)
 		}
 	}
 	return err

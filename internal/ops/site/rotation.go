@@ -2,6 +2,7 @@ package site
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -122,7 +123,8 @@ func (s *Site) BeginOnline(ctx context.Context, cluster *operator.Operator) erro
 type Stray struct {
 	Name   string `json:"name"`
 	Serial string `json:"serial"`
-	node   bool
+
+	node, published bool
 }
 
 // FinishOnline retires every CA but the newest root and the newest issuing CAs. It first waits for each node to renew, or if
@@ -133,6 +135,12 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 	if err != nil {
 		return nil, err
 	}
+	if !s.Listing() {
+		// An old copy of the folder learns it so.
+		if err := s.Publish(ctx, cluster); err != nil || !s.Listing() {
+			return nil, cmp.Or(err, errors.New("only the log's list of keys shows whom this would lock out; first run: tally upgrade finish"))
+		}
+	}
 	next, records := trust.Finished(), s.authority.Issued()
 	if next.Digest() == (pki.Trust{Authorities: trust.Authorities, Issuers: trust.Issuers}).Digest() {
 		return nil, s.Publish(ctx, cluster) // an earlier run may have got no further than the files
@@ -142,13 +150,8 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 		return nil, err
 	}
 	strays := straysOf(trust, records, listing)
-	for _, stray := range strays {
-		if stray.node || stray.Serial == ownSerial {
-			return nil, fmt.Errorf("the log lists a key of %s that this folder did not issue; use the newest copy of the folder, or first run: tally credentials revoke %s", stray.Name, stray.Serial)
-		}
-	}
 	if len(trust.Authorities) > 1 {
-		if err := errors.Join(s.authority.CheckFinish(enrolled...), s.checkRecords(trust, listing)); err != nil {
+		if err := errors.Join(s.authority.CheckFinish(enrolled...), s.checkStrays(strays, pki.RootOf(next.Authorities[0]), ownSerial)); err != nil {
 			return nil, err
 		}
 		s.absorb(strays)
@@ -172,24 +175,15 @@ func (s *Site) FinishOnline(ctx context.Context, cluster *operator.Operator, for
 	return strays, err
 }
 
-// checkRecords refuses while the log knows of a certificate that another copy of the folder issued, and that has not renewed online.
-func (s *Site) checkRecords(trust pki.Trust, listing *tallyv1.ListHoldersResponse) error {
+// checkStrays refuses to revoke a key that is needed, or that another copy of the folder has published, unless this one has replaced it.
+func (s *Site) checkStrays(strays []Stray, newestRoot int, ownSerial string) error {
 	var unknown []string
-	records, old := s.authority.Issued(), pki.RootOf(trust.Authorities[0])
-	for _, holder := range listing.GetHolders() {
-		name, start := holder.GetName(), time.UnixMilli(holder.GetStartMs())
-		switch {
-		case slices.ContainsFunc(holder.GetNoted(), func(key *tallyv1.HolderKey) bool {
-			return int(key.GetRoot()) == old && !recorded(records, name, key)
-		}) && !s.hasFrom(old+1, name):
-			unknown = append(unknown, name)
-		case holder.GetStartMs() == 0 && holder.GetState() != "folder":
-		case slices.ContainsFunc(records, func(issued pki.Issued) bool {
-			return issued.Name == name && (issued.Start.IsZero() || !issued.Start.Before(start))
-		}):
-		case s.authority.EverIssued(name) && !start.After(trust.Authorities[0].NotBefore): // its record went with an earlier root
-		default:
-			unknown = append(unknown, name)
+	for _, stray := range strays {
+		if stray.node || stray.Serial == ownSerial {
+			return fmt.Errorf("the log lists a key of %s that this folder did not issue; use the newest copy of the folder, or first run: tally credentials revoke %s", stray.Name, stray.Serial)
+		}
+		if stray.published && !s.hasFrom(newestRoot, stray.Name) {
+			unknown = append(unknown, stray.Name)
 		}
 	}
 	if len(unknown) > 0 {
@@ -219,7 +213,7 @@ func straysOf(trust pki.Trust, records []pki.Issued, listing *tallyv1.ListHolder
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
 		for _, key := range holder.GetKeys() {
 			if int(key.GetRoot()) == pki.RootOf(trust.Authorities[0]) && !recorded(records, holder.GetName(), key) {
-				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Server)})
+				strays = append(strays, Stray{holder.GetName(), key.GetSerial(), roles.Has(pki.Server), key.GetPublished()})
 			}
 		}
 	}
@@ -263,12 +257,10 @@ func (s *Site) progress(listing *tallyv1.ListHoldersResponse, newestRoot int) (e
 		roles, _ := pki.ParseRoles(holder.GetRoles()...)
 		renewed := !s.authority.NeedsOldRoot(holder.GetName())
 		if holder.GetState() == "enrolled" {
-			keys := holder.GetKeys()
-			if len(keys) == 0 { // a voter of the second release describes only the last
-				keys = []*tallyv1.HolderKey{{Serial: holder.GetSerial()}}
-			}
 			current := holder.GetGeneration() == listing.GetGeneration()
-			if slices.ContainsFunc(keys, func(key *tallyv1.HolderKey) bool { return recorded(latest, holder.GetName(), key) }) {
+			if slices.ContainsFunc(holder.GetKeys(), func(key *tallyv1.HolderKey) bool {
+				return key.GetGeneration() > 0 && recorded(latest, holder.GetName(), key)
+			}) {
 				enrolled, renewed = append(enrolled, holder.GetName()), current
 			} else { // with a certificate from the newest root it has no need to renew, and its row stays as it is
 				renewed = renewed && (current || s.hasFrom(newestRoot, holder.GetName()))

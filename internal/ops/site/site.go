@@ -13,7 +13,6 @@ package site
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
@@ -23,8 +22,10 @@ import (
 	"time"
 
 	"tally/internal/base/atomicfile"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	"tally/verify"
 )
 
 // Site is an open operator's folder. It is locked until Close.
@@ -32,6 +33,7 @@ type Site struct {
 	dir       string
 	authority *pki.Authority
 	informed  bool              // the log has just said whom it has revoked
+	refused   []string          // see Refused
 	lead      time.Duration     // of this host's clock over the voters', if they were asked
 	located   map[string]string // nodes' present addresses, by the log or the operator
 	seated    []string          // the addresses that the log lists
@@ -80,13 +82,6 @@ func (s *Site) folders() []string {
 	return slices.Concat(subfolders(NodeDir(s.dir, "")), subfolders(UserDir(s.dir, "")))
 }
 
-// Copy tells this copy of the folder from others, by its host and path.
-func (s *Site) Copy() string {
-	host, _ := os.Hostname() // What cannot be read stays empty.
-	path, _ := filepath.Abs(s.dir)
-	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(host+"\x00"+path)))
-}
-
 // Close unlocks the folder.
 func (s *Site) Close() { s.authority.Close() }
 
@@ -128,7 +123,7 @@ func (h Holder) check() error {
 	return config.CheckHolder(h.Identity, h.Address)
 }
 
-// checkClock refuses to date a certificate so late that the voters would not take it yet. Its name's revocations would reach as far.
+// checkClock refuses to date a certificate so late that the voters would not take it yet.
 func (s *Site) checkClock() error {
 	if now := time.Now(); now.Add(s.lead).After(pki.IssuedAt(now)) {
 		return fmt.Errorf("this host's clock is %s ahead of the voters'; set the one that is wrong", s.lead.Round(time.Minute))
@@ -136,11 +131,10 @@ func (s *Site) checkClock() error {
 	return nil
 }
 
-// IsNew reports whether the folder was made within a day, as that of a first install is, whose nodes do not run yet.
-func (s *Site) IsNew() bool {
-	return !slices.ContainsFunc(s.authority.Issued(), func(issued pki.Issued) bool {
-		return time.Since(pki.IssuedAt(s.authority.StartOf(issued))) > 24*time.Hour
-	})
+// Listing reports whether the cluster is known to list its keys. Every node then tells holders apart by their tenure.
+func (s *Site) Listing() bool {
+	genesis, _ := config.ReadGenesis(filepath.Join(s.dir, config.GenesisFile)) // Issuing reports a file that is missing.
+	return s.authority.Listing() || genesis.BirthRules() >= verify.FifthRules
 }
 
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
@@ -152,8 +146,7 @@ func (s *Site) CheckIssue(h Holder) error {
 		return fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
 	}
 	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
-		return fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
-			"choose another name, or add --same-holder if it is for the same user", h.Name)
+		return enrol.UsedName(h.Name)
 	}
 	return nil
 }
@@ -164,7 +157,7 @@ func (s *Site) Issue(h Holder) (string, error) {
 		return "", err
 	}
 	folder := s.folder(h.Identity)
-	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime}
+	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime, SameHolder: h.SameHolder}
 	if host, _, err := net.SplitHostPort(h.Address); err == nil {
 		request.Hosts = []string{host}
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"
-	"tally/internal/testing/kit"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -92,7 +93,10 @@ func TestALearnerThatWasInvitedAgainCanBeTheSource(t *testing.T) {
 	old.Stop()
 	revoked := logtest.Must(pki.ReadCertificate(filepath.Join(old.Dir, config.CredentialFile)))
 	d.MustRun("credentials", "revoke", old.Name)
-	again := d.JoinNode(old.Name, pki.Learner)
+	caFile := filepath.Join(old.Dir, pki.CAFile)
+	onItsHost := logtest.Must(os.ReadFile(caFile))
+	again := d.JoinNode(old.Name, pki.Learner) // This takes the operator's folder, which learns of the revocation.
+	testkit.Must(t, os.WriteFile(caFile, onItsHost, 0o600))
 	again.Start()
 	d.submit(pay(5), again)
 	for _, v := range d.Voters {
@@ -202,4 +206,32 @@ func TestAFinishedFoundingIsNotReportedToSettingsThatKnowAnotherRevocation(t *te
 		t.Errorf("founding again revokes %q", f.Revoked)
 	}
 	d.mustFound(again)
+}
+
+func TestAnAdminGivesASuccessorTheRevocationThatOnlyItsSettingsKnow(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	eve, revoker := d.issueEve(), d.copyAdmin()
+	d.Voters[0].Stop()
+	d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+	d.Await(func() error { // The command waits only so long for the proof.
+		d.Run("credentials", "refresh", "--connection", revoker)
+		if !logtest.Must(pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile))).Trust().Revoked.Covers(eve) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(d.Voters[0])
+	voters := d.planVoters("d", "e")
+	d.mustFound(d.found(voters...))
+	d.begin(d.Voters[:1], voters...)
+	d.MustRun("submit", "she is back", "--connection", d.UserDir("eve"))
+
+	testkit.Must(t, os.WriteFile(filepath.Join(revoker, config.GenesisFile), logtest.Must(os.ReadFile(filepath.Join(d.Dir, config.GenesisFile))), 0o600))
+	d.MustRun("credentials", "publish", "--connection", revoker)
+	if holders := d.MustRun("credentials", "holders"); strings.Contains(holders, pki.Serial(eve)) {
+		t.Errorf("eve's key is still listed:\n%s", holders)
+	}
 }

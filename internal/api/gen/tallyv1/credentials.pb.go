@@ -32,10 +32,12 @@ type InviteRequest struct {
 	ValidMs int64  `protobuf:"varint,5,opt,name=valid_ms,json=validMs,proto3" json:"valid_ms,omitempty"`
 	// Under a year, the credential ends then. Otherwise it renews itself.
 	LifetimeMs int64 `protobuf:"varint,6,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
-	// Give a revoked client's name, and so its accounts, to the newcomer. With no token, the name may also be in use.
+	// Give a revoked client's name, and so its accounts, to the newcomer.
 	SameHolder bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
-	// With no token: tells one copy of the operator's folder from another. Only that one may reserve the name again.
-	Reserver      string `protobuf:"bytes,8,opt,name=reserver,proto3" json:"reserver,omitempty"`
+	// Only the command of an earlier release sends it, and it has no effect.
+	Reserver string `protobuf:"bytes,8,opt,name=reserver,proto3" json:"reserver,omitempty"`
+	// The root's. They are needed for an admin, a voter, and a name that has been used.
+	Signatures    [][]byte `protobuf:"bytes,9,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,6 +126,13 @@ func (x *InviteRequest) GetReserver() string {
 		return x.Reserver
 	}
 	return ""
+}
+
+func (x *InviteRequest) GetSignatures() [][]byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
 }
 
 type InviteResponse struct {
@@ -268,7 +277,10 @@ type PublishRequest struct {
 	// Unix seconds, by serial number.
 	Revoked map[string]int64 `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The names whose folders the operator has made. One with no roles has no valid certificate any more.
-	Names         []*Holder `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	Names []*Holder `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	// The keys that the root has certified as JSON, and its signatures on that.
+	Keys          []byte   `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	KeySignatures [][]byte `protobuf:"bytes,6,rep,name=key_signatures,json=keySignatures,proto3" json:"key_signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,10 +343,28 @@ func (x *PublishRequest) GetNames() []*Holder {
 	return nil
 }
 
+func (x *PublishRequest) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetKeySignatures() [][]byte {
+	if x != nil {
+		return x.KeySignatures
+	}
+	return nil
+}
+
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revocations that the log now holds.
-	Revoked       map[string]int64 `protobuf:"bytes,1,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Revoked map[string]int64 `protobuf:"bytes,1,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Whether the log lists every valid key.
+	Listing bool `protobuf:"varint,2,opt,name=listing,proto3" json:"listing,omitempty"`
+	// The names whose keys were revoked in place of being listed, since those names have other holders.
+	Refused       []string `protobuf:"bytes,3,rep,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +402,20 @@ func (*PublishResponse) Descriptor() ([]byte, []int) {
 func (x *PublishResponse) GetRevoked() map[string]int64 {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *PublishResponse) GetListing() bool {
+	if x != nil {
+		return x.Listing
+	}
+	return false
+}
+
+func (x *PublishResponse) GetRefused() []string {
+	if x != nil {
+		return x.Refused
 	}
 	return nil
 }
@@ -466,7 +510,9 @@ func (x *MakeIssuerResponse) GetCertificate() []byte {
 }
 
 type ListHoldersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks only for `unlisted`, which any voter or learner answers.
+	OnlyUnlisted  bool `protobuf:"varint,1,opt,name=only_unlisted,json=onlyUnlisted,proto3" json:"only_unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,13 +547,24 @@ func (*ListHoldersRequest) Descriptor() ([]byte, []int) {
 	return file_tally_v1_credentials_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *ListHoldersRequest) GetOnlyUnlisted() bool {
+	if x != nil {
+		return x.OnlyUnlisted
+	}
+	return false
+}
+
 type ListHoldersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Holders []*Holder              `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Of the newest issuing CAs in the log, or zero.
 	Generation uint32 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Whether this voter can issue certificates now.
-	Issuing       bool `protobuf:"varint,3,opt,name=issuing,proto3" json:"issuing,omitempty"`
+	Issuing bool `protobuf:"varint,3,opt,name=issuing,proto3" json:"issuing,omitempty"`
+	// Whether the log lists every valid key.
+	Listing bool `protobuf:"varint,4,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Until then, the certificates (DER) that have called this node since it started, and that the log does not list.
+	Unlisted      [][]byte `protobuf:"bytes,5,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +620,20 @@ func (x *ListHoldersResponse) GetIssuing() bool {
 	return false
 }
 
+func (x *ListHoldersResponse) GetListing() bool {
+	if x != nil {
+		return x.Listing
+	}
+	return false
+}
+
+func (x *ListHoldersResponse) GetUnlisted() [][]byte {
+	if x != nil {
+		return x.Unlisted
+	}
+	return nil
+}
+
 type Holder struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -578,7 +649,6 @@ type Holder struct {
 	// The start of its newest certificate from the operator's folder. In a listing it is zero once a key as new is listed.
 	StartMs int64 `protobuf:"varint,8,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	// Every listed key that is not revoked, oldest first. The fields above describe the last.
-	// In a PublishRequest it is the folder's newest certificate, by its serial number and root.
 	Keys []*HolderKey `protobuf:"bytes,9,rep,name=keys,proto3" json:"keys,omitempty"`
 	// Certificates from the operator's folder that start_ms does not stand for: renewals, and those that start in the future.
 	// Each has only its serial number and root. A listing leaves out those that are revoked or listed.
@@ -694,7 +764,11 @@ type HolderKey struct {
 	ExpiresMs   int64                  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
 	Generation  uint32                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The number of the root whose certificate got the key listed, or zero.
-	Root          uint32 `protobuf:"varint,5,opt,name=root,proto3" json:"root,omitempty"`
+	Root uint32 `protobuf:"varint,5,opt,name=root,proto3" json:"root,omitempty"`
+	// Whether an admin has shown the root's record of it.
+	Published bool `protobuf:"varint,6,opt,name=published,proto3" json:"published,omitempty"`
+	// Whether it came by an invitation.
+	Invited       bool `protobuf:"varint,7,opt,name=invited,proto3" json:"invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,11 +838,25 @@ func (x *HolderKey) GetRoot() uint32 {
 	return 0
 }
 
+func (x *HolderKey) GetPublished() bool {
+	if x != nil {
+		return x.Published
+	}
+	return false
+}
+
+func (x *HolderKey) GetInvited() bool {
+	if x != nil {
+		return x.Invited
+	}
+	return false
+}
+
 var File_tally_v1_credentials_proto protoreflect.FileDescriptor
 
 const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/credentials.proto\x12\btally.v1\"\xe2\x01\n" +
+	"\x1atally/v1/credentials.proto\x12\btally.v1\"\x82\x02\n" +
 	"\rInviteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -779,25 +867,32 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"lifetimeMs\x12\x1f\n" +
 	"\vsame_holder\x18\a \x01(\bR\n" +
 	"sameHolder\x12\x1a\n" +
-	"\breserver\x18\b \x01(\tR\breserver\"(\n" +
+	"\breserver\x18\b \x01(\tR\breserver\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\t \x03(\fR\n" +
+	"signatures\"(\n" +
 	"\x0eInviteResponse\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\"5\n" +
 	"\rRevokeRequest\x12$\n" +
 	"\x0ename_or_serial\x18\x01 \x01(\tR\fnameOrSerial\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xf7\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb2\x02\n" +
 	"\x0ePublishRequest\x12 \n" +
 	"\vauthorities\x18\x01 \x01(\fR\vauthorities\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x02 \x03(\fR\n" +
 	"signatures\x12?\n" +
 	"\arevoked\x18\x03 \x03(\v2%.tally.v1.PublishRequest.RevokedEntryR\arevoked\x12&\n" +
-	"\x05names\x18\x04 \x03(\v2\x10.tally.v1.HolderR\x05names\x1a:\n" +
+	"\x05names\x18\x04 \x03(\v2\x10.tally.v1.HolderR\x05names\x12\x12\n" +
+	"\x04keys\x18\x05 \x01(\fR\x04keys\x12%\n" +
+	"\x0ekey_signatures\x18\x06 \x03(\fR\rkeySignatures\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8f\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc3\x01\n" +
 	"\x0fPublishResponse\x12@\n" +
-	"\arevoked\x18\x01 \x03(\v2&.tally.v1.PublishResponse.RevokedEntryR\arevoked\x1a:\n" +
+	"\arevoked\x18\x01 \x03(\v2&.tally.v1.PublishResponse.RevokedEntryR\arevoked\x12\x18\n" +
+	"\alisting\x18\x02 \x01(\bR\alisting\x12\x18\n" +
+	"\arefused\x18\x03 \x03(\tR\arefused\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"3\n" +
@@ -806,14 +901,17 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\"6\n" +
 	"\x12MakeIssuerResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x14\n" +
-	"\x12ListHoldersRequest\"{\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"9\n" +
+	"\x12ListHoldersRequest\x12#\n" +
+	"\ronly_unlisted\x18\x01 \x01(\bR\fonlyUnlisted\"\xb1\x01\n" +
 	"\x13ListHoldersResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tally.v1.HolderR\aholders\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aissuing\x18\x03 \x01(\bR\aissuing\"\xa8\x02\n" +
+	"\aissuing\x18\x03 \x01(\bR\aissuing\x12\x18\n" +
+	"\alisting\x18\x04 \x01(\bR\alisting\x12\x1a\n" +
+	"\bunlisted\x18\x05 \x03(\fR\bunlisted\"\xa8\x02\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -828,7 +926,7 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\bstart_ms\x18\b \x01(\x03R\astartMs\x12'\n" +
 	"\x04keys\x18\t \x03(\v2\x13.tally.v1.HolderKeyR\x04keys\x12)\n" +
 	"\x05noted\x18\n" +
-	" \x03(\v2\x13.tally.v1.HolderKeyR\x05noted\"\x98\x01\n" +
+	" \x03(\v2\x13.tally.v1.HolderKeyR\x05noted\"\xd0\x01\n" +
 	"\tHolderKey\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\fR\vfingerprint\x12\x1d\n" +
@@ -837,7 +935,9 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\rR\n" +
 	"generation\x12\x12\n" +
-	"\x04root\x18\x05 \x01(\rR\x04root2\xe2\x02\n" +
+	"\x04root\x18\x05 \x01(\rR\x04root\x12\x1c\n" +
+	"\tpublished\x18\x06 \x01(\bR\tpublished\x12\x18\n" +
+	"\ainvited\x18\a \x01(\bR\ainvited2\xe2\x02\n" +
 	"\x11CredentialService\x12;\n" +
 	"\x06Invite\x12\x17.tally.v1.InviteRequest\x1a\x18.tally.v1.InviteResponse\x12;\n" +
 	"\x06Revoke\x12\x17.tally.v1.RevokeRequest\x1a\x18.tally.v1.RevokeResponse\x12>\n" +

@@ -70,6 +70,7 @@ type Options struct {
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
 type Cluster struct {
 	Dir      string // as tally init makes it
+	RootDir  string // where the root key is, if the test has moved it out of Dir
 	Genesis  verify.Genesis
 	Voters   []*Node // the first three
 	Notaries []*Node // theirs, in the same order

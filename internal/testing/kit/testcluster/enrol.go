@@ -1,6 +1,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"path/filepath"
 	"strings"
 
@@ -10,7 +11,7 @@ import (
 // Invite returns the token of a new name. The test must have run tally credentials delegate.
 func (c *Cluster) Invite(name string, flags ...string) string {
 	c.t.Helper()
-	return strings.TrimSpace(c.MustRun(append([]string{"credentials", "invite", name}, flags...)...))
+	return strings.TrimSpace(c.MustRun(append([]string{"credentials", "invite", name, "--dir", cmp.Or(c.RootDir, c.Dir)}, flags...)...))
 }
 
 // JoinNode enrols a learner or a candidate voter, in a folder apart from the operator's. It does not start the node.

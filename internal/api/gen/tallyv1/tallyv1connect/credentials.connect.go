@@ -78,11 +78,11 @@ var (
 
 // CredentialServiceClient is a client for the tally.v1.CredentialService service.
 type CredentialServiceClient interface {
-	// Invite logs a name with the public half of a one-time token, or with none to reserve it.
+	// Invite logs a name with the public half of a one-time token.
 	Invite(context.Context, *tallyv1.InviteRequest) (*tallyv1.InviteResponse, error)
 	// Revoke logs the revocation of a name, or of one serial number.
 	Revoke(context.Context, *tallyv1.RevokeRequest) (*tallyv1.RevokeResponse, error)
-	// Publish logs what the operator's folder says: its CAs, its revocations and its names.
+	// Publish logs what the operator's folder says: its CAs, its revocations, its names and its keys.
 	Publish(context.Context, *tallyv1.PublishRequest) (*tallyv1.PublishResponse, error)
 	// MakeIssuer has this voter make an issuing CA, whose key stays with it. It issues once the root has published it.
 	MakeIssuer(context.Context, *tallyv1.MakeIssuerRequest) (*tallyv1.MakeIssuerResponse, error)
@@ -98,11 +98,11 @@ func NewCredentialServiceClient(client *connect.Client) CredentialServiceClient 
 
 // CredentialServiceHandler is an implementation of the tally.v1.CredentialService service.
 type CredentialServiceHandler interface {
-	// Invite logs a name with the public half of a one-time token, or with none to reserve it.
+	// Invite logs a name with the public half of a one-time token.
 	Invite(context.Context, *tallyv1.InviteRequest) (*tallyv1.InviteResponse, error)
 	// Revoke logs the revocation of a name, or of one serial number.
 	Revoke(context.Context, *tallyv1.RevokeRequest) (*tallyv1.RevokeResponse, error)
-	// Publish logs what the operator's folder says: its CAs, its revocations and its names.
+	// Publish logs what the operator's folder says: its CAs, its revocations, its names and its keys.
 	Publish(context.Context, *tallyv1.PublishRequest) (*tallyv1.PublishResponse, error)
 	// MakeIssuer has this voter make an issuing CA, whose key stays with it. It issues once the root has published it.
 	MakeIssuer(context.Context, *tallyv1.MakeIssuerRequest) (*tallyv1.MakeIssuerResponse, error)

@@ -1,0 +1,50 @@
+package enrolment_test
+
+import (
+	"crypto/x509"
+	"fmt"
+	"testing"
+
+	"tally/internal/net/pki"
+	"tally/internal/testing/kit/testcluster"
+)
+
+const exitRefused = 4
+
+func TestAnUpgradeListsTheKeysThatItsOperatorApproves(t *testing.T) {
+	c := startWith(t, testcluster.Options{FourthRules: true, Clients: []string{"idle"}})
+	other := cluster{c.Cluster, t, c.copyOf(c.bank)}
+	c.atBank("delegate")
+	joined, users := c.JoinUser("joined", pki.Client), map[string]string{}
+	for _, name := range []string{"kept", "dropped", "unseen", "backdated"} {
+		other.offline("issue", name, "--role", "client", "--same-holder")
+		users[name] = other.user(name)
+		other.redate(users[name], func(certificate *x509.Certificate) { // as an earlier release makes it
+			certificate.RawSubject, certificate.Subject.SerialNumber = nil, ""
+			if name == "backdated" { // It is due, so it gets itself listed.
+				certificate.NotBefore, certificate.NotAfter = certificate.NotBefore.AddDate(0, -11, 0), certificate.NotAfter.AddDate(0, -11, 0)
+			}
+		})
+	}
+	c.MustRun("--connection", users["kept"], "submit", "hello")
+	c.MustRun("--connection", users["dropped"], "submit", "hello")
+	c.MustRun("--connection", users["backdated"], "credentials", "refresh")
+	if c.generation(users["backdated"]) != 1 {
+		t.Fatal("the backdated key is not listed")
+	}
+
+	finish := []string{"upgrade", "finish", "--dir", c.bank}
+	c.MustFail(exitFailed, finish[:2], "needs --dir")
+	c.atBank("renew", "idle")
+	c.MustFail(exitRefused, finish, pki.Serial(certificateIn(users["kept"])), "dropped", "backdated")
+	c.MustFail(exitRefused, append(finish, "--dry-run"), "which has renewed it")
+	c.MustFail(exitFailed, append(finish, "--keep", "kpet"), "kpet")
+	c.MustFail(exitFailed, append(finish, "--drop", "kept,dropped,backdated,admin"), "cannot revoke itself")
+	c.MustRun(append(finish, "--keep", "kept", "--drop", "dropped,backdated")...)
+	for i, folder := range []string{joined, users["kept"], c.UserDir("idle")} {
+		c.MustRun("--connection", folder, "open", fmt.Sprint(100+i))
+	}
+	for _, name := range []string{"dropped", "unseen", "backdated"} {
+		c.mustBeShutOut(users[name])
+	}
+}
