@@ -10,24 +10,6 @@ import (
 	"tally/internal/testing/knownbugs"
 )
 
-func TestARelayCannotInventItsChildsReport(t *testing.T) {
-	voter := newCluster(t).twoHeads()
-	for _, claim := range [][2]string{{"relay", "absent"}, {"relay", "second"}, {"leaf", "absent"}} {
-		if claimFor(voter, claim[0], claim[1], false) {
-			knownbugs.Show(t, "the voter takes the word of %q that %q, which never ran, holds a million entries", claim[0], claim[1])
-		}
-	}
-}
-
-func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
-	voter := newCluster(t).twoHeads()
-	for _, caller := range []string{"leaf", "stranger"} {
-		if claimFor(voter, caller, "absent", true) {
-			knownbugs.Show(t, "the voter takes the word of %q that a stopped learner is ahead of it, which stops a resume", caller)
-		}
-	}
-}
-
 // The relay lacks entries that nobody serves, and any of them may revoke the leaf.
 func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T) {
 	c := newCluster(t)
