@@ -22,8 +22,8 @@ import (
 func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv1.InviteResponse, error) {
 	response := new(tallyv1.InviteResponse)
 	return response, s.asAdmin(ctx, func(ctx context.Context, asker string) error {
-		if len(m.GetToken()) == 0 { // An earlier release's command asks so before it issues, and stops only at this code.
-			return connect.NewError(connect.CodeAlreadyExists, "this voter reserves no names; issue with the tally command of its release")
+		if len(m.GetToken()) == 0 {
+			return s.checkEarlierIssue(ctx, m)
 		}
 		invited, roles, err := holderOf(m)
 		if err != nil {
@@ -56,6 +56,20 @@ func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv
 			return nil
 		})
 	})
+}
+
+// checkEarlierIssue answers the command of an earlier release, which asks before it issues, and stops only at one code.
+func (s *Service) checkEarlierIssue(ctx context.Context, m *tallyv1.InviteRequest) error {
+	err := s.current(ctx)
+	facts, name := s.Replica.Facts(), m.GetName()
+	holder, taken := enrol.ParseHolder(facts.Get(verify.FactHolder, name))
+	switch {
+	case facts.Listing():
+		return connect.NewError(connect.CodeAlreadyExists, "the log lists no new key of an earlier release; issue with the tally command of this voter's")
+	case taken && (!m.GetSameHolder() || !slices.Equal(holder.Roles, m.GetRoles())):
+		return connect.Errorf(connect.CodeAlreadyExists, "%.64s already has a credential; choose another name, or revoke it first", name)
+	}
+	return err
 }
 
 // checkInvitation keeps an admin who lacks the root key from making its equal or a voter, and from reaching anybody's accounts.

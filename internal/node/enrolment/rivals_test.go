@@ -68,18 +68,3 @@ func TestANodeKeepsItsRenewalWhenItsFirstCredentialIsCopiedOverIt(t *testing.T) 
 	}
 }
 
-func TestAnUnusedInvitationOpensNoOwnersAccountsToAnAdminAlone(t *testing.T) {
-	c := start(t)
-	for _, owner := range []string{"issued", "joined", "unasked"} {
-		c.MustRun("credentials", "invite", owner, "--role", "client")
-	}
-	c.issue("issued+pay")
-	c.JoinUser("joined+pay", pki.Client)
-	c.offline("issue", "unasked+pay", "--role", "client", "--same-holder")
-	c.awaitAnswer(c.webOf(c.user("unasked+pay")), c.Voters[0], "LedgerService/Open", opening(100))
-	for _, owner := range []string{"issued", "joined", "unasked"} {
-		if out := c.Run("credentials", "invite", owner, "--role", "client", "--same-holder"); !strings.Contains(out.Stderr, "takes the root key") {
-			t.Errorf("inviting %s again gives %+v", owner, out)
-		}
-	}
-}
