@@ -12,7 +12,7 @@ import (
 
 func TestAnOlderCAFileLetsNobodyBackInEvenAfterARestart(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: true}) // Under later rules a voter logs what its file revokes.
 	a, alice := c.Voters[0], t.TempDir()
 	testkit.Must(t, os.CopyFS(alice, os.DirFS(c.UserDir("alice"))))
 	older, err := os.ReadFile(filepath.Join(alice, pki.CAFile))

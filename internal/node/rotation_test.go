@@ -164,7 +164,7 @@ func TestAVoterWhoseCertificateExpiredReturnsOnceItIsRenewed(t *testing.T) {
 
 func TestCredentialTroubleRaisesAlarms(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: true}) // Under later rules a voter logs what its file revokes.
 	ca := filepath.Join(c.Voters[2].Dir, "ca.pem")
 	stale, _ := os.ReadFile(ca)
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "48h")
