@@ -1,12 +1,8 @@
-# K21: what a stolen key or a false admin can do
-
-Partly fixed: an invitation now ends with its admin's revocation. A renewal still keeps the key, a thief of an issuing key can pose as a node to clients, and an admin can invite any role.
+# K21: what a stolen key or a false admin could do
 
 - **Found by** a model tester of the known issues, from the docs. A model tester of the fixes to credentials read in the code that an invitation outlived its admin.
-- **How it showed.** A token that an admin had made before its revocation still joined, with any role.
-- **Cause.** The invitation's row did not say who had made it.
-- **Fix.** It names that admin's certificate until it is used. A join is refused if that is revoked, in the log or by `ca.pem`, and the name can be invited again.
-- **Test.** `TestAnInvitationEndsWithTheRevocationOfItsAdmin` in `internal/node/enrolment`.
-- **Cost.** One field in the row, which a voter of 9bca2f6 neither writes nor checks.
-- **Why the rest takes a new design.** A thief signs a renewal as well as the owner, so a new key would go to whoever asks first, and would lock out read-only folders and copies.
-  A client that demanded a proved listing of every server could not reach one while no node can prove it. An admin that may not invite some roles needs a role above it.
+- **How it showed.** A stolen key survived a renewal. A stolen issuing key could pose as a node to clients. Any admin could invite any role, and its tokens outlived it.
+- **Cause.** A renewal kept the key, clients took a voter's signature for a listing, and an invitation needed only an admin and did not name it.
+- **Fix.** With [the list of keys](../listed-keys.md), a renewal has a new key, whose first use ends the old one. A client wants a proof that a voter-issued server is listed. Inviting an admin, a voter or a used name takes the root key, and an invitation ends with its admin.
+- **Test.** `TestARenewalReplacesTheKeyAndDeniesNoCommand`, `TestAnAdminAloneInvitesNobodyWhoHasPowerOrAccounts` and `TestAnInvitationEndsWithTheRevocationOfItsAdmin` in `internal/node/enrolment`.
+- **Cost.** A copy of a folder on another host stops working at a renewal, and so does a node whose folder goes back to before one. A read-only folder keeps its key.

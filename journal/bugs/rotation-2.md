@@ -1,10 +1,8 @@
-# rotation-2: a later rotation keeps a thief's backdated key that an earlier release listed
-
-Open: the log lacks what a fix needs.
+# rotation-2: a later rotation kept a thief's backdated key that an earlier release had listed
 
 - **Found by** a model that was fixing [access-4](access-4.md), by reading.
-- **How it shows.** `rotate-ca finish` does not revoke the key, though `holders` shows it.
-- **Cause.** A voter of 9bca2f6 did not log which root a key came from, so its start must say, and the thief chooses that.
-- **Why it stays.** Dated before the old root, its row equals that of an honest holder who renewed online in the first rotation, and whose record left the folder with that root.
-  To revoke all such keys would lock out every early holder, the nodes and the admin among them.
-- **Test.** `TestABackdatedKeyThatAnEarlierReleaseListedIsTracedToTheSecondRoot` in `internal/node/enrolment` is expected to fail.
+- **How it showed.** `rotate-ca finish` did not revoke the key.
+- **Cause.** A voter of 9bca2f6 did not log which root a key came from, so that was guessed from a date that the thief chose.
+- **Fix.** Nothing is guessed. The upgrade to [the list of keys](../listed-keys.md) refuses until the operator has kept or dropped each logged key that came by no invitation and is in no record, and a rotation ends only after that.
+- **Test.** `TestAnUpgradeListsTheKeysThatItsOperatorApproves` in `internal/node/enrolment`. The expected failure tested the guess itself, which is gone.
+- **Cost.** `tally upgrade finish` takes the root key.

@@ -1,6 +1,6 @@
 # wardens-4: a report in another's name hid that a learner was dead and lacked a revocation
 
-Partly fixed: a learner with a row can still invent another's report, and while the log stands any learner can.
+Under rules 5 a voter takes a relayed report only with [its learner's signature](../listed-keys.md#signed-reports). What follows is from before that.
 
 **Found by** a model tester of credentials and the feed.
 
@@ -12,6 +12,6 @@ Partly fixed: a learner with a row can still invent another's report, and while 
 
 **What is left.** Reports are not signed. Signing them needs a new message that earlier nodes cannot read, and a signature to check for each learner each second, which is too much machinery for a wrong line in status.
 
-**Test.** `TestAReportIsHeardThroughAnyListedLearner` in `internal/feed/mesh`. `TestARelayCannotInventItsChildsReport` is expected to fail.
+**Test.** `TestAReportIsHeardThroughAnyListedLearner` in `internal/feed/mesh`. `TestNoLearnerInventsChangesOrRepeatsAnothersReport` is of the signatures.
 
 **Cost.** None known.

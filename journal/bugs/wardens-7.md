@@ -1,6 +1,6 @@
 # wardens-7: a forged report makes `tally resume` refuse a true word, and blame an honest learner
 
-Open: any learner can do so for one that is stopped, until that is started or named with `--without-learner`.
+Under rules 5 a voter takes a relayed report only with [its learner's signature](../listed-keys.md#signed-reports). What follows is from before that.
 
 **Found by** a model tester of credentials and the feed.
 
@@ -12,4 +12,4 @@ Open: any learner can do so for one that is stopped, until that is started or na
 That drops a guard against a fork, so it is undone ([couriers-4](couriers-4.md)). A faulty learner can stop a resume in its own name anyway.
 Signed reports were weighed by reading, and not built. A relay of an earlier release could not pass a signature on, so a voter would have to take unsigned ones all the same, or lose true ones.
 
-**Test.** `TestALearnerCannotInventAnothersReportWhileTheLogStands` in `internal/feed/mesh` is expected to fail.
+**Test.** `TestNoLearnerInventsChangesOrRepeatsAnothersReport` in `internal/feed/mesh` is of the signatures.

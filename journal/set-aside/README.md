@@ -33,7 +33,7 @@ Each fix that is marked as ported has a test that was seen to fail without it. F
 | refused-7 | Four seconds after a path with jitter was briefly crowded, its link is still far too slow. `TestAJitteryPathIsSoonUsedAgainAfterItWasCrowded` fails on e0dc65d7's link | Fixed by quicker growth of the window. That is speed work, and was not ported |
 | world-report45 | A start on the wrong volume shuts out the true one | Fixed: [surroundings](surroundings.md) |
 | heralds-1 | A herd skips to snapshots | Fixed, and [ported](../bugs/heralds-1.md) |
-| operator-17, rotation-2, access-3, K21, revoked-1, wardens-4, wardens-7, badges-4, rotation-3 | A reissued, revoked or stolen key works, a report is forged, or a holder is locked out | Fixed by [listed keys](listed-keys.md) and signed reports, which are too large to port |
+| operator-17, rotation-2, access-3, K21, revoked-1, wardens-4, wardens-7, badges-4, rotation-3 | A reissued, revoked or stolen key works, a report is forged, or a holder is locked out | Fixed by [listed keys](../listed-keys.md) and signed reports, which are ported |
 | refused-6 | A refused `resume` blames a witness that did answer | Fixed: `TestAResumeThatRunsOutOfTimeReportsItsLastWholeRollCall` |
 | herds-7, wardens-3 | A relay's penalty is too long, or too short | Fixed, and [ported](../bugs/herds-7.md) |
 | ci-2 | A link goes without parity for good | Fixed, and [ported](../bugs/ci-2.md) |
@@ -64,7 +64,7 @@ Its [unsearched-1](unsearched-1.md) lies in its references on disk. Whether e0dc
 - [Checking the promises from outside, under rules 4](checking-the-promises.md)
 - [Crowds that connect, and crowds that lack time](crowds.md)
 - [Figures of earlier builds](figures-of-earlier-builds.md)
-- [A key counts while the log lists it](listed-keys.md)
+- [A key counts while the log lists it](../listed-keys.md)
 - [The main job on separate machines](main-job-on-machines.md)
 - [Clients for Java, Python and Node](member-clients.md)
 - [Fetching from whichever source is free](quick-sources.md)

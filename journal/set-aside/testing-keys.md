@@ -2,7 +2,7 @@
 
 > This entry describes [code that is set aside](README.md), in commit f68490b8. It is not in the product.
 
-A model that had not written [the list](listed-keys.md) tested it for about half an hour, and the verdicts are model-labelled. It ran the command against clusters of real
+A model that had not written [the list](../listed-keys.md) tested it for about half an hour, and the verdicts are model-labelled. It ran the command against clusters of real
 processes on one busy host, and read the code to choose the cases. No cluster had more than three learners, so nothing here is about size or speed.
 
 ## What held

@@ -67,4 +67,3 @@ func TestANodeKeepsItsRenewalWhenItsFirstCredentialIsCopiedOverIt(t *testing.T) 
 		t.Error("it has gone back to its first key, with which it can renew only for some seconds")
 	}
 }
-

@@ -1,6 +1,6 @@
 # A key counts while the log lists it
 
-> This entry describes [code that is set aside](README.md), in commit f68490b8. It is not in the product.
+This was first built in [work that was set aside](set-aside/README.md), and [tested there](set-aside/testing-keys.md). It was ported without that work's viewers and labelled names. The measurements are of that build, and were not repeated.
 
 ## Problem
 
@@ -41,7 +41,7 @@ the writing of noted certificates, the guesses by date, and the check of the clo
 
 ### A renewal replaces the key
 
-[The first design](../enrolment.md) kept the key, because a node that lags would refuse a new one. Now the log lists the new key beside the old. The holder takes it up only when it has a proof of
+[The first design](enrolment.md) kept the key, because a node that lags would refuse a new one. Now the log lists the new key beside the old. The holder takes it up only when it has a proof of
 that, which any lagging node can fetch too, and only once the key is on its disk. Ten seconds after its first use the old one ends. A lost answer or a crash therefore costs nothing, and no file of pending keys is needed.
 A lock on the folder keeps processes that share it from asking for two keys. Denial goes by name, so no command in flight is denied.
 
@@ -49,12 +49,8 @@ A read-only folder keeps its key, and so does a holder whom nobody would accept 
 
 ### Signed reports
 
-A report that a relay passes on carries its learner's public key and signature, about 180 bytes. Only voters check them, outside their lock. A learner that has not reached rules 4 in
+A report that a relay passes on carries its learner's public key and signature, about 180 bytes. Only voters check them, outside their lock. A learner that has not reached rules 5 in
 its own log cannot know that it may sign, so an unsigned report counts if it claims no more than that. A faulty learner can still lie about itself.
-
-### A payee's receipt
-
-A history already showed an owner every command that touched its accounts, with its result, except another owner's legs. The reads of one entry now follow the same rule, so they show nothing new.
 
 ## Measured
 
@@ -69,6 +65,5 @@ a key in use from another copy of the folder, and a name of which the log had no
 
 ## What went wrong
 
-- Clients at first demanded a proof for a branch that shows their own certificate, which failed the test of a branch that is cut off. A different voter-issued credential of the same owner still needs one.
 - On paper: a voter that is behind could list an applicant whose name had just been revoked, since a name that was never listed has no row to conflict on. Entries that list applicants, revoke or change CAs now all rewrite one row.
 - On paper: a new key for each request let any holder change the facts without pause. Voters now pace that by name.
