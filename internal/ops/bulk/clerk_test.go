@@ -56,7 +56,7 @@ func rowsOf(file []bill) string {
 type clerk struct {
 	*world
 	*rand.Rand
-	monthly   bool // last month's file was the same, so the command has --again
+	monthly   bool // last month's file was the same, so the command has --repeats
 	forgetful bool // the ledger has little room for payments by hand
 	unnoted   bool // it paid bills under an earlier version
 	upgrading bool // the story begins under version 4, which knows no post, no other date and no like name
@@ -167,8 +167,7 @@ func (c *clerk) send(name string, file []bill) {
 	j := c.job(name, rowsOf(file))
 	checked := !c.unnoted && (!c.forgetful || c.terms.Version == 4)
 	way := &faulty{clerk: c, lies: !c.monthly && (checked || c.deceived) && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
-	j.Cluster, j.Again = way, c.monthly && mistyped(name, batch)
-	if c.monthly && !j.Again {
+	if j.Cluster = way; c.monthly {
 		j.Repeats = "january"
 	}
 	s, err := j.Run(c.t.Context())
@@ -206,13 +205,13 @@ func (c *clerk) deliver() {
 	}
 }
 
-// mayPayElsewhere is false before a batch with --again has begun, since that is the clerk's word for all payments so far.
+// mayPayElsewhere leaves out what version 4 misses: it lets a new batch begin over a gap.
 func (c *clerk) mayPayElsewhere(b bill) bool {
 	begun := false
 	for _, name := range c.batchOf {
 		begun = begun || name == batch
 	}
-	return !c.edited[b.payee] && (begun || !c.monthly && (!c.forgetful || c.terms.Version != 4 || !c.upgrading))
+	return !c.edited[b.payee] && (begun || !c.forgetful || c.terms.Version != 4 || !c.upgrading)
 }
 
 // payByHand pays a bill that is still owed, and leaves it in the file.
@@ -253,16 +252,16 @@ func (c *clerk) resend() {
 	}
 }
 
-// sendElsewhere sends the file or a part of it under a new name, perhaps as a spreadsheet saves it.
-func (c *clerk) sendElsewhere() {
-	part := slices.DeleteFunc(slices.Clone(c.file[c.IntN(len(c.file))*c.IntN(2):]), func(b bill) bool { return !c.mayPayElsewhere(b) })
+// sendAs sends bills under another name, perhaps as a spreadsheet saves them.
+func (c *clerk) sendAs(name string, bills []bill) {
+	part := slices.DeleteFunc(slices.Clone(bills), func(b bill) bool { return !c.mayPayElsewhere(b) })
 	for i, b := range part {
 		if c.elsewhere[b.payee] = true; b.reference != "" && c.IntN(2) == 0 {
 			part[i].reference, part[i].date = strings.TrimLeft(b.reference, "0"), c.anyDate()
 		}
 	}
 	if len(part) > 0 && (!c.forgetful || c.terms.Version > 4) { // Version 4 lets a new batch begin over a gap.
-		c.send(fmt.Sprint("other-", c.IntN(2)), part)
+		c.send(name, part)
 	}
 }
 
@@ -291,7 +290,7 @@ func (c *clerk) act() {
 	case 2:
 		c.send(batch, c.copies[c.IntN(len(c.copies))])
 	case 3:
-		c.sendElsewhere()
+		c.sendAs(fmt.Sprint("other-", c.IntN(2)), c.file[c.IntN(len(c.file))*c.IntN(2):])
 	case 4:
 		c.deliver()
 	case 5:
@@ -315,10 +314,8 @@ func (c *clerk) act() {
 		}
 	case 12:
 		c.resend()
-	case 13: // With none of its lines paid, the mistyped name would be a new batch, and --again the clerk's word for all so far.
-		if slices.ContainsFunc(c.paidBy(batch), func(b bill) bool { return b.reference == "" && slices.Contains(c.file, b) }) && c.monthly && c.terms.Version > 4 {
-			c.send("Febuary", c.file)
-		}
+	case 13:
+		c.sendAs("Febuary", c.file)
 	case 14:
 		if c.terms.Version < newest {
 			c.begin(newest, c.terms.Bounds)
@@ -379,8 +376,10 @@ func tell(t *testing.T, seed uint64, deceived bool) (wrong []string) {
 	}
 	if c.monthly = seed%3 == 0; c.unnoted {
 		c.must(pay(1, payer, 40))
-		c.payByHand()
-		c.payByHand()
+		if !c.monthly { // February's bills are not paid before January's.
+			c.payByHand()
+			c.payByHand()
+		}
 		c.begin(newest, c.terms.Bounds)
 	}
 	if c.monthly {

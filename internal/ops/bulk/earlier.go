@@ -20,47 +20,54 @@ import (
 // by ids left an empty account, whose number follows from the same, and a progress file. Those are stored, so the
 // hashes here must stay as the releases computed them.
 
-// checkEarlierReleases refuses a name that an earlier release has used, and without Again or Repeats a file that one has sent.
-func (j *Job) checkEarlierReleases(ctx context.Context, state standing) error {
-	commands := j.commands
+// checkEarlierName refuses a name that an earlier release has used.
+func (j *Job) checkEarlierName(ctx context.Context) error {
 	used, err := j.findTrace(ctx, earlierKey("batch", []byte(j.Batch)), []byte("tally batch\n"+j.Batch+"\n"), j.File.Name+"."+j.Batch)
-	if err != nil {
+	if err != nil || !used {
 		return err
 	}
-	if used {
-		rest, err := j.describeRest(ctx, j.Batch)
-		return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
+	rest, err := j.describeRest(ctx, j.Batch)
+	return errors.Join(err, fmt.Errorf("the batch %s %w, by an earlier release, and nothing was sent. %s Another payment needs another name", j.Batch, ErrSentBefore, rest))
+}
+
+// trace is an earlier release's run of this file. The zero value is none.
+type trace struct {
+	began uint64 // zero if it left no row that can be found
+	rest  string // what is left to pay, in words
+}
+
+// findEarlierFile gives a run that stops the file. A batch that has sent the file since then stands in for it.
+func (j *Job) findEarlierFile(ctx context.Context, state standing) (none trace, _ error) {
+	if state.Began != 0 || state.Twin != 0 {
+		return none, nil
 	}
-	if j.Again || j.Repeats != "" {
-		return j.checkInterrupted(ctx, state)
+	row, err := j.attemptRow(ctx, "", 0)
+	if err != nil || row.Began < j.WaiveBefore { // Its payments from that index on still stop their lines.
+		return none, err
 	}
-	sent, err := j.findTrace(ctx, ledger.Digest(commands[:]), slices.Concat([]byte("tally bulk\n"), commands[:]), j.File.Name)
-	if err == nil && !sent {
-		sent, err = askFor[bool](ctx, j, ledger.BoundFileQuery(ledger.Digest(commands[:])))
-	}
-	if err != nil || !sent {
-		return err
+	if stops, err := j.stopsForEarlierRun(ctx, row); err != nil || !stops {
+		return none, err
 	}
 	rest, err := j.describeRest(ctx, "")
 	if _, err := os.Stat(j.File.Name + ".progress"); err == nil {
 		rest += fmt.Sprintf(" If %s.progress is left from another file of this name, delete it.", j.File.Name)
 	}
-	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --again", j.File.Name, ErrSentBefore, rest))
+	return trace{row.Began, rest}, err
 }
 
-// checkInterrupted refuses a file that an earlier release left half paid, unless that is waived by its index or a batch has sent the file since.
-func (j *Job) checkInterrupted(ctx context.Context, state standing) error {
-	row, err := j.attemptRow(ctx, "", 0)
-	if err != nil || row.Done == 0 || row.Began < j.WaiveBefore || state.Twin != 0 {
-		return err
+// stopsForEarlierRun lets Repeats cover only a run that is not half paid. Of one that had a name, nothing else is known.
+func (j *Job) stopsForEarlierRun(ctx context.Context, row ledger.FileProgress) (bool, error) {
+	file := ledger.Digest(j.commands[:])
+	switch named, err := askFor[bool](ctx, j, ledger.BoundFileQuery(file)); {
+	case err != nil || named:
+		return named, err
+	case j.Repeats == "":
+		return j.findTrace(ctx, file, slices.Concat([]byte("tally bulk\n"), j.commands[:]), j.File.Name)
+	case row.Done < row.Lines:
+		return row.Done > 0, nil
 	}
-	if row.Done >= row.Lines {
-		if refused, _, err := j.stillRefused(ctx, "", row); err != nil || refused == 0 {
-			return err
-		}
-	}
-	rest, err := j.describeRest(ctx, "")
-	return errors.Join(err, fmt.Errorf("%s %w, by an earlier release, and nothing was sent. %s To pay every line once more, add --waive-before %d", j.File.Name, ErrSentBefore, rest, row.Began+1))
+	refused, _, err := j.stillRefused(ctx, "", row)
+	return refused > 0, err
 }
 
 func earlierDigest(file *bulkfile.File) verify.Hash {

@@ -25,9 +25,9 @@ func TestAFileThatWentByIDsIsNotPaidAgain(t *testing.T) {
 	w.begin(newest, nil)
 	j := w.job("rent", "1,2,7")
 	j.Cluster = admin{w}
-	w.want(j, "by an earlier release", "histories show", "--again")
+	w.want(j, "by an earlier release", "histories show", "add --waive-before")
 	w.wantPaid(2, 7)
-	w.want(again(j), "ok, 1 booked")
+	w.want(w.waiving(j), "ok, 1 booked")
 }
 
 type admin struct{ *world }
@@ -58,7 +58,7 @@ func TestABatchThatWasInterruptedBeforeTheSwitchIsNeverResumed(t *testing.T) {
 	w.must(ledger.Open{Account: binary.BigEndian.Uint64(claim[:]) | 1<<63}, pay(1, 3, 1))
 	w.begin(newest, nil)
 	w.must(pay(1, 3, 100))
-	w.want(again(w.job("feb", "1,3,1 1,2,1 1,3,100")), "the batch feb was sent before, by an earlier release")
+	w.want(w.waiving(w.job("feb", "1,3,1 1,2,1 1,3,100")), "the batch feb was sent before, by an earlier release")
 	w.want(w.job("rest", "1,2,1 1,3,100"), "1 of its unpaid lines")
 	w.wantPaid(3, 101)
 }
@@ -97,24 +97,25 @@ func TestBeforeTheUpgradeIsFinishedFilesGoByTheOldProgram(t *testing.T) {
 	w.want(w.job("may", "1,2,7"), "tally upgrade finish", "previous release")
 }
 
-func TestAgainDoesNotCoverAFileThatAnEarlierReleaseLeftHalfPaid(t *testing.T) {
+func TestRepeatsDoesNotCoverAFileThatAnEarlierReleaseLeftHalfPaid(t *testing.T) {
 	t.Parallel()
 	w, line := newWorld(t, 3), pay(1, 2, 8)
-	j := again(w.job("may", "1,2,8 1,3,8"))
+	j := repeats("other", w.job("may", "1,2,8 1,3,8"))
 	commands := earlierDigest(j.File)
 	file := ledger.Digest(commands[:])
 	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2}, ledger.FileLine{File: file, Round: 1, Number: 1, Contents: ledger.ContentsOf(line), Command: line})
 	w.begin(newest, nil)
+	w.want(w.job("other", "1,9,1"), "ok")
 	w.want(j, "from line 3 on", "add --waive-before")
 	w.wantPaid(2, 8)
 	w.want(followAdvice(t, j), "ok, 2 booked")
-	w.want(again(w.job("june", "1,2,8 1,3,8")), "ok, 2 booked")
+	w.want(repeats("may", w.job("june", "1,2,8 1,3,8")), "ok, 2 booked")
 }
 
-func TestAgainDoesNotCoverAFileOfWhichAnEarlierReleaseRefusedALine(t *testing.T) {
+func TestRepeatsDoesNotCoverAFileOfWhichAnEarlierReleaseRefusedALine(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3)
-	j := again(w.job("may", "1,2,8 1,900,8"))
+	j := repeats("other", w.job("may", "1,2,8 1,900,8"))
 	commands := earlierDigest(j.File)
 	file := ledger.Digest(commands[:])
 	w.must(ledger.BeginFile{File: file, Round: 1, Lines: 2})
@@ -122,6 +123,7 @@ func TestAgainDoesNotCoverAFileOfWhichAnEarlierReleaseRefusedALine(t *testing.T)
 		w.apply(ledger.FileLine{File: file, Round: 1, After: uint32(i), Number: uint32(i + 1), Contents: ledger.ContentsOf(line), Command: line}.Encode())
 	}
 	w.begin(newest, nil)
+	w.want(w.job("other", "1,9,1"), "ok")
 	w.want(j, "Up to 1 of its lines are still refused", "add --waive-before")
 	w.wantPaid(2, 8)
 }

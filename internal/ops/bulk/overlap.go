@@ -20,6 +20,7 @@ type comparison struct {
 
 	repeatedLines []ledger.BookedLine
 	excused       uint64 // the index that waives those of them which equal a line
+	earlier       trace
 }
 
 func (c *comparison) stops(entry uint64) bool { return entry != 0 && entry >= c.below }
@@ -31,26 +32,44 @@ func (j *Job) checkOverlaps(ctx context.Context, state standing, left []uint32) 
 	switch c.waiver, err = j.readWaiver(ctx, state, c.began); {
 	case err != nil:
 		return 0, err
-	case len(left) == 0, c.below >= state.index && len(c.suspects) == 0:
+	case len(left) == 0, c.below >= state.index:
 		return c.below, nil
-	case c.stops(state.Twin) && state.Twin < c.began:
-		return 0, fmt.Errorf("%s %w under another name, from entry %d on, and %s. To finish that batch, give its name, which tally entry %[3]d shows. "+
-			"To pay its lines once more under this name, give that one to --repeats, or add --again", j.File.Name, ErrSentBefore, state.Twin, j.nothingSent())
+	}
+	if err := j.checkTwin(ctx, c); err != nil {
+		return 0, err
+	}
+	if c.earlier, err = j.findEarlierFile(ctx, state); err != nil {
+		return 0, err
 	}
 	entries, err := j.findAll(ctx, c, left)
 	if err != nil {
 		return 0, err
 	}
-	if err := j.checkSuspects(ctx, c.waiver, state.Twin, left, entries); err != nil {
-		return 0, err
-	}
-	if err := j.judge(c, j.listOverlaps(left, entries, c.stops)); err != nil {
+	if err := j.judge(ctx, c, j.listOverlaps(c, left, entries)); err != nil {
 		return 0, err
 	}
 	if state.marked {
 		j.compared = max(state.index, c.until)
 	}
 	return max(c.below, c.excused), nil
+}
+
+// checkTwin stops a file that an earlier batch has sent, without comparing its lines. If it cannot name that batch, it leaves the file to [Job.judge].
+func (j *Job) checkTwin(ctx context.Context, c *comparison) error {
+	twin := c.before.Twin
+	if !c.stops(twin) || twin >= c.began {
+		return nil
+	}
+	name, other := j.batchAt(ctx, c, twin)
+	if other.Began != twin {
+		return nil
+	}
+	rest := "That batch is closed."
+	if other.Open {
+		rest = "That batch is unfinished: to finish it, give its name to --batch."
+	}
+	return fmt.Errorf("%s %w under another name, as the batch %s from entry %d on, and %s. %s Only if its lines are owed once more, add --repeats %[3]s",
+		j.File.Name, ErrSentBefore, name, twin, j.nothingSent(), rest)
 }
 
 // findAll gives for each line the newest entry that made an equal payment, or zero, and lists the lines for which it cannot tell.
@@ -67,7 +86,7 @@ func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint
 	} else if c.after.marked != c.before.marked {
 		return nil, errMoved
 	}
-	c.since, c.until = max(c.searchFrom(), j.CheckedBefore, j.compared), c.after.Unnoted+1
+	c.since, c.until = max(c.below, j.CheckedBefore, j.compared), c.after.Unnoted+1
 	if j.sameFile(c.before) {
 		c.since = max(c.since, c.before.Compared)
 	}
@@ -83,8 +102,11 @@ func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint
 }
 
 // judge gives every reason to stop at once, since one flag may waive them all. newest is the entry of the newest overlap.
-func (j *Job) judge(c *comparison, newest uint64) error {
+func (j *Job) judge(ctx context.Context, c *comparison, newest uint64) error {
 	var reasons []string
+	if c.earlier.rest != "" {
+		newest, reasons = max(newest, c.earlier.began, 1), append(reasons, "It was sent before, by an earlier release. "+c.earlier.rest)
+	}
 	if count := len(j.summary.Overlaps); count > 0 {
 		reasons = append(reasons, fmt.Sprintf("%d of its unpaid lines equal a payment outside this batch; of equal lines all are listed, even if fewer were paid.", count))
 	}
@@ -103,7 +125,7 @@ func (j *Job) judge(c *comparison, newest uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%s %w, and %s. %s Take out the lines that were paid in another way. If the rest are further payments, add %s",
-		j.File.Name, ErrOverlap, j.nothingSent(), strings.Join(reasons, " "), j.advise(c, newest))
+		j.File.Name, ErrOverlap, j.nothingSent(), strings.Join(reasons, " "), j.advise(ctx, c, newest))
 }
 
 func (j *Job) describeUncompared(c *comparison) string {
@@ -122,32 +144,10 @@ func (j *Job) describeUncompared(c *comparison) string {
 	return text
 }
 
-// advise gives the flags that waive what a message has listed.
-func (j *Job) advise(c *comparison, newest uint64) string {
-	var flags []string
-	covered := c.searchFrom()
-	switch {
-	case newest == 0:
-	// --again reaches only to the batch's beginning, so that the same command never pays what was paid during an interruption.
-	case newest < c.began && j.Repeats == "":
-		flags, covered = append(flags, "--again"), c.began
-	default:
-		flags, covered = append(flags, fmt.Sprint("--waive-before ", newest+1)), newest+1
-	}
-	if len(j.summary.Uncompared) > 0 && covered < c.until {
-		checked := c.until
-		if j.CheckedBefore != 0 || c.until > c.began || c.after.Unnoted != c.before.Unnoted { // More will be forgotten by the next run. Those notes were compared just now.
-			checked = max(checked, c.before.index)
-		}
-		flags = append(flags, fmt.Sprint("--checked-before ", checked))
-	}
-	return strings.Join(flags, " ")
-}
-
 // listOverlaps notes the lines that equal a payment which stops them, and gives the newest such entry.
-func (j *Job) listOverlaps(places []uint32, entries []uint64, stops func(entry uint64) bool) (newest uint64) {
+func (j *Job) listOverlaps(c *comparison, places []uint32, entries []uint64) (newest uint64) {
 	for i, entry := range entries {
-		if stops(entry) {
+		if c.stops(entry) {
 			line := j.line(places[i])
 			newest, j.summary.Overlaps = max(newest, entry), append(j.summary.Overlaps, Overlap{line.Row, entry, ledger.Describe(line.Command())})
 		}

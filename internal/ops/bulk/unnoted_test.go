@@ -23,12 +23,12 @@ func TestAPaymentByHandFromBeforeTheUpgradeStopsAnEqualLine(t *testing.T) {
 	w.must(pay(1, 2, 7), ledger.Legs{pay(1, 3, 7), pay(1, 9, 1)}, invoice("A", pay(1, 4, 7)), invoice("000417", pay(1, 5, 7)))
 	w.begin(newest, nil)
 	for _, line := range []string{"1,2,7", "1,2,7,B", "1,3,7", "1,4,7", "1,5,7,0417"} {
-		w.want(w.job("may", "1,6,1 "+line), "1 of its unpaid lines", "[{3 ", "--again")
+		w.want(w.job("may", "1,6,1 "+line), "1 of its unpaid lines", "[{3 ", "add --waive-before")
 	}
 	w.wantPaid(6, 0)
 	w.want(w.job("may", "1,2,8 1,4,7,B 1,5,7,0418"), "ok, 3 booked")
 	w.want(w.job("may", "1,2,8 1,4,7,B 1,5,7,0418 1,2,7"), "1 of its unpaid lines")
-	w.want(again(w.job("june", "1,2,7")), "ok, 1 booked")
+	w.want(w.waiving(w.job("june", "1,2,7")), "ok, 1 booked")
 }
 
 func TestAQuietAccountOfABusyOwnerIsStillCompared(t *testing.T) {
@@ -39,7 +39,7 @@ func TestAQuietAccountOfABusyOwnerIsStillCompared(t *testing.T) {
 	for amount := range int64(200) {
 		w.must(pay(1, 9, 1+amount))
 	}
-	w.want(w.job("may", "2,3,7"), "1 of its unpaid lines", "--again")
+	w.want(w.job("may", "2,3,7"), "1 of its unpaid lines", "add --waive-before")
 	w.wantPaid(3, 7)
 }
 

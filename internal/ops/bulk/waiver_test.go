@@ -12,7 +12,7 @@ func TestAWaiverEndsWithItsFile(t *testing.T) {
 	for _, version := range []uint64{4, newest} {
 		w := newWorld(t, version)
 		w.must(pay(1, 2, 900), pay(1, 3, 5000))
-		w.want(again(w.job("may", "1,2,900 1,999,1")), "1 booked")
+		w.want(w.waiving(w.job("may", "1,2,900 1,999,1")), "1 booked")
 		w.want(w.job("may", "1,2,900 1,999,1 1,3,5000"), "1 of its unpaid lines", "[{4 ")
 		w.wantPaid(3, 5000)
 	}
@@ -21,32 +21,44 @@ func TestAWaiverEndsWithItsFile(t *testing.T) {
 func TestALineThatWasWaivedDoesNotHideThePaymentThatItEquals(t *testing.T) {
 	w := start(t)
 	w.want(w.job("urgent", "1,2,900 1,4,1"), "ok")
-	w.want(again(w.job("may", "1,2,900")), "ok, 1 booked")
+	w.want(w.waiving(w.job("may", "1,2,900")), "ok, 1 booked")
 	w.want(w.job("may", "1,2,900 1,2,900"), "1 of its unpaid lines")
 }
 
-func TestAgainDoesNotCoverABatchThatTheUserMayHaveMeant(t *testing.T) {
+func TestNoFlagThatAMessageGivesPaysAFileAgainUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	const rows = "1,2,30 1,3,30"
+	for _, version := range []uint64{4, newest} {
+		for _, lines := range []int{1, 2} {
+			w := newWorld(t, version)
+			w.want(w.job("payroll-01", rows), "ok")
+			w.want(w.job("payroll-02", rows), "add --repeats payroll-01")
+			j := followAdvice(t, w.job("payroll-02", rows))
+			_, _ = through(&dying{w, 1 + lines}, j).Run(t.Context())
+			for _, name := range []string{"payroll-2", "payroll-03", "february"} {
+				w.want(repeats(j.Repeats, w.job(name, rows)), "as the batch payroll-02")
+				w.want(repeats(j.Repeats, w.job(name, rows+" 1,4,1")), "of its unpaid lines")
+			}
+			w.wantPaid(2, 60)
+		}
+	}
+}
+
+func TestAChangedPayrollIsToldWhichBatchItRepeats(t *testing.T) {
 	w := start(t)
-	const rows, mended = "1,2,30 1,999,30", "1,2,30 1,3,30"
-	w.want(again(w.job("payroll-2027-02", rows)), "1 refused")
-	for _, file := range []string{rows, mended} {
-		w.want(again(w.job("wages", file)), "payroll-2027-02, which is unfinished")
-	}
-	w.want(again(w.job("payroll-2027-02", mended)), "ok, 2 booked")
-	for _, file := range []string{rows, mended} {
-		w.want(again(w.job("payroll-2027-2", file)), "payroll-2027-02, which has nearly the same name")
-	}
-	w.wantPaid(2, 30)
-	w.want(again(w.job("payroll-2027-03", mended)), "ok, 2 booked")
-	w.want(followAdvice(t, again(w.job("payroll-2027-03b", mended))), "ok, 2 booked")
+	w.want(w.job("january", "1,2,30 1,3,30"), "ok")
+	w.want(w.job("rent", "1,9,5"), "ok")
+	w.want(w.job("february", "1,2,30 1,3,31"), "add --repeats january")
+	w.must(pay(1, 3, 31))
+	w.want(w.job("february", "1,2,30 1,3,31"), "add --waive-before")
 }
 
 func TestOneFlagCoversSeveralUnfinishedBatches(t *testing.T) {
 	w := start(t)
 	w.want(w.job("rent", "1,2,1 1,999,1"), "1 refused")
 	w.want(w.job("fees", "1,3,1 1,999,1"), "1 refused")
-	w.want(again(w.job("may", "1,2,1 1,3,1")), "batch rent", "batch fees")
-	w.want(followAdvice(t, again(w.job("may", "1,2,1 1,3,1"))), "ok, 2 booked")
+	w.want(w.job("may", "1,2,1 1,3,1"), "2 of its unpaid lines")
+	w.want(followAdvice(t, w.job("may", "1,2,1 1,3,1")), "ok, 2 booked")
 }
 
 func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
@@ -61,21 +73,6 @@ func TestRepeatsCoversTheBatchThatItNamesAndNothingLater(t *testing.T) {
 	w.must(pay(1, 3, 30))
 	w.want(repeating("february", "march"), "1 of its unpaid lines", "[{3 ", "add --waive-before")
 	w.wantPaid(2, 60)
-}
-
-func TestWhichNamesLookMistyped(t *testing.T) {
-	t.Parallel()
-	for name, want := range map[string]bool{
-		"payroll-2027-2": true, "Payroll_2027_02": true, "payrol-2027-02": true, "pyaroll-2027-02": true, "payroll-202702": true, "payroll-20270-2": true,
-		"payroll-2027-03": false, "payroll-2028-02": false, "bonus-2027-02": false, "payroll": false,
-	} {
-		if mistyped(name, "payroll-2027-02") != want || mistyped("payroll-2027-02", name) != want {
-			t.Errorf("%s: want %v", name, want)
-		}
-	}
-	if mistyped("2027-jun", "2027-jul") {
-		t.Error("July is taken for June")
-	}
 }
 
 func repeats(last string, j *Job) *Job {
@@ -106,13 +103,13 @@ func TestRepeatsIsNotStoppedByTheBatchsOwnEqualLine(t *testing.T) {
 	w.want(repeats("january", w.job("february", "1,2,30 1,2,30")), "ok, 2 booked")
 }
 
-func TestABatchWhoseListIsForgottenIsStillSuspectedAndRepeated(t *testing.T) {
+func TestABatchWhoseListIsForgottenStopsAFileUnlessThatRepeatsIt(t *testing.T) {
 	w := start(t)
 	w.begin(newest, map[string]uint64{"closed_lines": 128})
 	w.want(w.job("pay-02", "1,2,30"), "ok")
 	w.want(w.job("rent", strings.Repeat("1,3,1 ", 600)), "ok")
 	w.want(w.job("fees", strings.Repeat("1,4,1 ", 600)), "ok")
-	w.want(again(w.job("pay-2", "1,2,30 1,5,1")), "nearly the same name")
+	w.want(w.job("pay-2", "1,2,30 1,5,1"), "1 of its unpaid lines")
 	w.want(repeats("pay-02", w.job("pay-03", "1,2,30")), "ok, 1 booked")
 	w.wantPaid(2, 60)
 }

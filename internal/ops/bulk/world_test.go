@@ -298,8 +298,9 @@ func (w *world) flood(payments int) {
 	}
 }
 
-func again(j *Job) *Job {
-	j.Again = true
+// waiving gives a job the index that waives every payment so far.
+func (w *world) waiving(j *Job) *Job {
+	j.WaiveBefore = uint64(len(w.log))
 	return j
 }
 

@@ -36,7 +36,7 @@ func BenchmarkFile(b *testing.B) {
 		args  []string
 	}{
 		{"bulk-jsonl", 1, []string{"bulk", jsonl, "--batch", "jsonl"}},
-		{"bulk-csv", 1, []string{"bulk", csv, "--batch", "csv", "--again", "--decimals", "2"}},
+		{"bulk-csv", 1, []string{"bulk", csv, "--batch", "csv", "--repeats", "jsonl", "--decimals", "2"}},
 		{"statement-csv", 2, []string{"statement", "3", "--output", filepath.Join(dir, "statement.csv")}},
 		{"statement-json", 2, []string{"statement", "3", "--output", statement}},
 		{"verify", 2, []string{"verify", statement}},

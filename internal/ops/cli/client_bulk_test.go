@@ -61,10 +61,11 @@ func TestAFileIsPaidOnceUnderItsName(t *testing.T) {
 	s.want(4, "all its lines are paid", send("2,3,50\n"+rent)...)
 	s.want(0, "no open batch", "batch", "list")
 
-	s.want(4, "add --again", send("2,3,50\n"+rent, "--batch", "june")...)
-	s.MustFail(4, send("2,3,50\n2,3,1\n", "--batch", "june"), "transfer 50 from 2 to 3", "add --again")
+	s.want(4, "add --repeats may", send("2,3,50\n"+rent, "--batch", "june")...)
+	s.MustFail(4, send("2,3,50\n2,3,1\n", "--batch", "june"), "transfer 50 from 2 to 3", "add --repeats may")
 	s.MustRun("transfer", "1", "2", "50")
-	s.MustFail(4, send("2,3,50\n"+rent, "--batch", "june", "--again"), "1 booked, 1 booked before", "not paid again")
+	s.MustFail(4, send("2,3,50\n"+rent, "--batch", "june", "--again"), "add --repeats may", "--again no longer waives")
+	s.MustFail(4, send("2,3,50\n"+rent, "--batch", "june", "--repeats", "may"), "1 booked, 1 booked before", "not paid again")
 	s.wantBalance(3, 110)
 
 	s.want(4, "no_account", send("2,9,1\n", "--batch", "july")...)
@@ -161,18 +162,20 @@ func TestFilesOfTheLastReleaseAreNotPaidAgain(t *testing.T) {
 	}
 
 	for _, path := range []string{nameless, named, s.write("notes elsewhere", notes), long} {
-		s.MustFail(4, []string{"bulk", path, "--batch", "may"}, "by an earlier release", "--again")
+		s.MustFail(4, []string{"bulk", path, "--batch", "may"}, "by an earlier release", "add --waive-before")
 	}
-	s.want(4, "None of its lines is left", "bulk", named, "--batch", "january", "--again")
+	s.want(4, "None of its lines is left", "bulk", named, "--batch", "january")
 	s.want(4, "may repeat other payments", "bulk", s.write("grown", transferLine(1, 5, 1)+transferLine(1, 3, 1)), "--batch", "may")
 	s.want(4, "may repeat other payments", "bulk", s.write("by hand", transferLine(1, 5, 1)+transferLine(1, 6, 777)), "--batch", "may")
 	if err := old("bulk", long, "--batch", "long").Run(); err == nil {
 		t.Error("the last release goes on with its file")
 	}
 	s.want(4, fmt.Sprintf("from line %d on", paid+1), "bulk", long, "--batch", "long")
-	s.want(0, "0 refused", "bulk", s.write("rest", strings.Repeat(transferLine(1, 2, 1), 100_000-paid)), "--batch", "rest", "--again")
-	s.want(0, "1 booked", "bulk", named, "--batch", "february", "--again")
-	for account, want := range map[int]int{2: 100_000, 3: 1, 4: 4, 5: 0, 6: 777} {
+	now := s.field("index", "transfer", "1", "6", "1")
+	s.want(0, "0 refused", "bulk", s.write("rest", strings.Repeat(transferLine(1, 2, 1), 100_000-paid)), "--batch", "rest", "--waive-before", now)
+	s.want(4, "by an earlier release", "bulk", long, "--batch", "lnog", "--repeats", "rest")
+	s.want(0, "1 booked", "bulk", named, "--batch", "february", "--waive-before", now)
+	for account, want := range map[int]int{2: 100_000, 3: 1, 4: 4, 5: 0, 6: 778} {
 		s.wantBalance(account, want)
 	}
 }
