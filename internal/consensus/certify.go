@@ -212,6 +212,7 @@ func (c *Core) commit(top *link, cert verify.Certificate, commit Commit) {
 	c.assertExtends(top)
 	c.write(Certified{position.Of(cert.Tail), cert.Chain, cert.Signatures})
 	c.guard.NoteCertified(cert)
+	c.proof = cert
 	c.rebase(top)
 	commit.Placed = c.place()
 	c.window.forget(top.tail.Forgotten)

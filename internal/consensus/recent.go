@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -59,6 +60,20 @@ func (c *Core) retell(seat int) {
 		c.sendSlot(to, s)
 	}
 	c.pushBatches(seat, c.have(), room)
+}
+
+// proveBase sends the last certificate to each peer that may lack it. This voter's status tells them that it is ahead, so they wait,
+// and they may be unable to call its feed. But one of them signed that slot, and so has all else in its journal (R5).
+// If that one has forgotten it, this finds it out, provided that there are counts (R9).
+func (c *Core) proveBase() {
+	for seat, s := range c.members.Seats {
+		if seat == c.me || c.fresh(seat) && !c.peers[seat].status.Certified.Before(c.base.order.next) || !c.guard.Counting() || c.proof.Cluster != c.cluster {
+			continue
+		}
+		for _, signature := range c.proof.Signatures {
+			c.send(s.Identity, Signature{position.Of(c.proof.Tail), c.proof.Chain, signature})
+		}
+	}
 }
 
 func (c *Core) sendSlot(to string, s recentSlot) {

@@ -1,14 +1,13 @@
 # dials-4: two healthy voters saved nothing beside a third that they could not call
 
-Partly fixed: not if the third has also been rebooted, if its last certificate ended a term, or before `tally upgrade finish`.
+Fixed, under rules 3 and later. The fix is ported from [the work that was set aside](../set-aside/README.md).
 
 - **Found by** a model tester of the core, under random faults.
 - **How it showed.** A firewall dropped new connections to one voter, and the other two restarted. They stayed "catching up" until the third was paused.
 - **Cause.** The third had a certificate that neither had kept, and said so. A voter that is behind neither hedges nor takes commands, and the certificate could come only over a connection to the third.
-- **Fix.** A voter that has stood at one slot with a peer for 3 s no longer counts as behind (`stranded` in `internal/consensus/progress.go`). The two decide those slots again, as they do once the third is silent.
-- **What is left, and why.** A rebooted third has lost its counts, and a later term may have other keys ([ballots-5](ballots-5.md)). Either way its claim may be the only sign that one of the two went back to a snapshot, so they wait. Stopping the third ends that.
-  A second model tester met this in 2 of 30 turns at 30 ms each way, with no reboot; the alarm was `no_quorum`. It also read that the fix applied before rules 3, when no voter has counts.
-  It no longer does (`TestBeforeRulesThreeTwoVotersWaitForAThirdThatIsAhead`, which failed before), so such a cluster stalls as the third release did. No fork was shown there.
-- **Tests.** `TestTwoVotersGoOnBesideAThirdWhoseLastCertificateTheyCannotFetch` in the simulator, which failed without the fix, as did the tester's script. That now passes.
-  The rest is the expected failure `TestTwoVotersGoOnBesideARebootedThirdWhoseLastCertificateTheyCannotFetch`.
-- **Cost.** None known. No new message.
+- **First fix, now deleted.** A voter that had stood at one slot with a peer for 3 s no longer counted as behind, and the two decided those slots again. That was unsafe if the third had been rebooted or was a term ahead,
+  since its claim might be the only sign that one of the two had gone back to a snapshot ([ballots-5](ballots-5.md)). A second model tester met those cases in 2 of 30 turns.
+- **Fix.** A stalled voter repeats the two signatures of its last certificate to each peer that is behind or unheard (`proveBase`). One of the two peers signed it, so by R5 that one's journal leads there, and the other fetches it from that one.
+  If the signer has forgotten it, it meets its own signature and records a loss. Before rules 3 that is not held against a proven voter, so such a cluster still waits.
+- **Tests.** The three `TestTwoVotersGoOnBeside…` tests in the simulator: a plain third, a rebooted one, and one that is a term ahead. The last two were seen to fail before the port.
+- **Cost.** Two small messages each time that a stalled voter repeats itself. No new kind of message. In an upgrade, two upgraded voters wait for such a third until it is upgraded too, or stopped.

@@ -216,6 +216,38 @@ func TestTwoVotersGoOnBesideAThirdWhoseLastCertificateTheyCannotFetch(t *testing
 	}
 }
 
+func TestTwoVotersGoOnBesideARebootedThirdWhoseLastCertificateTheyCannotFetch(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{42 * ms, 116 * ms, 301 * ms} {
+		if _, wentOn := playStranding(t, gap, func(third *machine) { third.halt(); third.reboot() }); !wentOn {
+			t.Errorf("stopped %v apart, they save nothing", gap)
+		}
+	}
+}
+
+func TestTwoVotersGoOnBesideAThirdThatAloneHasCertifiedTheEndOfATerm(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, 20*ms, 12*ms, 22*ms, 28*ms)
+	term := s.report(a).Term
+	s.machines[c].halt()
+	s.machines[a].leastSync = 8 * ms // so its signature reaches b too late
+	s.machines[a].core.Leave()
+	for end := s.now; s.report(a).Term == term; end += ms / 4 {
+		s.runUntil(end, nil)
+	}
+	s.machines[b].halt()
+	s.pass(2 * time.Second)
+	s.net.delay[b][a], s.net.delay[c][a] = cut, cut
+	switchOn(s.machines...)
+	if s.report(b).Term != term {
+		t.Fatal("the third is not a term ahead, so this tests nothing")
+	}
+	from := s.now
+	if !s.runUntil(from+15*time.Second, func() bool { return s.machines[b].placedAt > from && s.machines[c].placedAt > from }) {
+		t.Error("they save nothing", s.result.Detail)
+	}
+}
+
 // Without counts, the third's claim may be the only sign that one of the two has gone back to a snapshot.
 func TestBeforeRulesThreeTwoVotersWaitForAThirdThatIsAhead(t *testing.T) {
 	t.Parallel()
