@@ -33,6 +33,7 @@ const maxWait = 5 * time.Second
 // reading is one read that has been let in.
 type reading struct {
 	*Server
+	store       *store.Store // its reads end with the call
 	caller      machine.Caller
 	certificate *x509.Certificate
 	fresh       demand
@@ -63,6 +64,7 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 		return r, err
 	}
 	s.reads.Add(1)
+	r.store = s.store.For(ctx)
 	if fresh.Barrier || fresh.MinSize > s.Replica.View().Size { // no other read waits
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, maxWait)

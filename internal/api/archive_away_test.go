@@ -2,10 +2,12 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -92,5 +94,30 @@ func TestALostPackHidesNoStatementOfAnEarlierPeriod(t *testing.T) {
 		if s, err := admin.Statement(c.Context(), client.StatementQuery{Account: 2, Until: &end}, client.Freshness{}, nil); err != nil || s.Closing != 5 {
 			t.Errorf("until %v: %+v, %v", end, s, err)
 		}
+	}
+}
+
+func TestCancelledReadsOfAnArchiveThatHangsHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	c, archive := startPruning(t)
+	c.Prune(100, c.Voters[0])
+	reader := c.Client("admin", c.Voters[0])
+	logtest.Must(reader.Certificate(c.Context(), client.Freshness{}))
+	defer hangParts(t, archive)()
+	for range 30 {
+		var reads sync.WaitGroup
+		for range 100 {
+			reads.Go(func() {
+				ctx, cancel := context.WithTimeout(c.Context(), 300*time.Millisecond)
+				defer cancel()
+				_, _ = reader.Entry(ctx, 50, client.Freshness{})
+			})
+		}
+		reads.Wait()
+	}
+	ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)
+	defer cancel()
+	if _, err := reader.Certificate(ctx, client.Freshness{}); err != nil {
+		t.Errorf("a read that needs no archive: %v", err)
 	}
 }

@@ -76,7 +76,7 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	index, found, err := s.store.Lookup(id)
+	index, found, err := r.store.Lookup(id)
 	if err != nil {
 		return nil, failure(err)
 	}
@@ -87,7 +87,7 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 		response.State, response.Attestation = by.state, by.attestation
 	} else {
 		// R7. An archive's index of ids is not certified, so only the node's own whole log counts.
-		response.Final = s.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
+		response.Final = r.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
 	}
 	response.Verified, response.Certificate = r.verified(), r.note()
 	return response, err
@@ -111,8 +111,8 @@ func (s *Server) ProveInclusion(ctx context.Context, request *tallyv1.ProveInclu
 			return nil, err
 		}
 	}
-	leaf, leafErr := s.store.Leaf(index)
-	proof, proofErr := s.store.ProveInclusion(store.EntryTree, index, r.view.Size)
+	leaf, leafErr := r.store.Leaf(index)
+	proof, proofErr := r.store.ProveInclusion(store.EntryTree, index, r.view.Size)
 	response.Leaf, response.Proof = leaf[:], hashes(proof)
 	return response, failure(errors.Join(leafErr, proofErr))
 }
@@ -125,8 +125,8 @@ func (s *Server) ProveConsistency(ctx context.Context, request *tallyv1.ProveCon
 	if err != nil {
 		return nil, err
 	}
-	root, rootErr := s.store.Root(store.EntryTree, 0, old)
-	proof, proofErr := s.store.ProveConsistency(store.EntryTree, old, r.view.Size)
+	root, rootErr := r.store.Root(store.EntryTree, 0, old)
+	proof, proofErr := r.store.ProveConsistency(store.EntryTree, old, r.view.Size)
 	return &tallyv1.ProveConsistencyResponse{Verified: r.verified(), Certificate: r.note(), OldRoot: root[:], Proof: hashes(proof)},
 		failure(errors.Join(rootErr, proofErr))
 }

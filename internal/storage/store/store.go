@@ -104,6 +104,12 @@ type Fetch func(ctx context.Context, from, to uint64) ([]verify.Entry, error)
 
 // Store is an open data folder.
 type Store struct {
+	*openFolder
+	caller context.Context // see For
+}
+
+// openFolder is what all handles of a store share.
+type openFolder struct {
 	options Options
 	cluster verify.ClusterID
 	lock    io.Closer
@@ -170,7 +176,8 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	if !validSegmentSize(o.SegmentSize) {
 		return nil, fmt.Errorf("a segment size of %d is not a power of two from 4 KiB to 1 GiB", o.SegmentSize)
 	}
-	s := &Store{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
+	s := &Store{caller: context.Background()}
+	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.idle = make(idleReaders, maxIdleReaders)
 	s.repairs = newRepairer(s)
 	s.UseArchive(o.Archive, o.Retain > 0)
