@@ -9,7 +9,7 @@ import (
 	"tally/verify"
 )
 
-// move is a proven voter's request for a new address, and for the new key that must come with one. It travels as a Swap
+// move is a proven voter's request for a new key, which a new address or a new notary needs. It travels as a Swap
 // from the voter to itself. As a swap that is void, since no identity is seated twice.
 //
 // The voter has forgotten nothing meanwhile, so it is proven under the old key until the new one is listed, and then under that.
@@ -21,7 +21,7 @@ type move struct {
 
 // MayMove reports whether this voter would take an AskMove, and has any need of one.
 func (c *Core) MayMove(address string) (needed bool, err error) {
-	if !c.voting() || !c.proven() || c.guard.MarkedKey() != c.key { // The mark has room for one further key.
+	if !c.settled() {
 		return false, ErrUnavailable
 	}
 	next := c.members
@@ -45,19 +45,43 @@ func (c *Core) PendingKey() verify.PublicKey {
 	return c.nextKey
 }
 
+// MayRekey reports whether this voter would take an AskKey.
+func (c *Core) MayRekey() bool { return c.settled() && c.move == nil }
+
+// settled reports that this voter is proven, and that its mark has room for one further key.
+func (c *Core) settled() bool { return c.voting() && c.proven() && c.guard.MarkedKey() == c.key }
+
 // AskMove has this voter ask for an address until it is listed. The key must be PendingKey.
 // If there is none, this very process must have just made it, and made it durable (R8).
-func (c *Core) AskMove(address string, key verify.PublicKey) error {
+func (c *Core) AskMove(address string, key rollback.Key) error {
 	needed, err := c.MayMove(address)
 	if err == nil && needed {
-		if !c.holdsKey(key) {
-			c.cfg.Keys = append(slices.Clip(c.cfg.Keys), key)
-		}
-		c.nextKey = key
-		c.move = &move{Swap{Seat: c.members.Seats[c.me].Name, Outgoing: c.cfg.Identity, Identity: c.cfg.Identity, Address: address, Key: key}, c.now.Mono}
+		c.beginMove(address, key)
 	}
 	return err
 }
+
+// AskKey is AskMove for the key alone, which is bound to the next notary. It need not be PendingKey if that one's record is gone.
+func (c *Core) AskKey(key rollback.Key) error {
+	if !c.MayRekey() {
+		return ErrUnavailable
+	}
+	c.beginMove(c.members.Seats[c.me].Address, key)
+	return nil
+}
+
+func (c *Core) beginMove(address string, key rollback.Key) {
+	if !c.holdsKey(key.Public) {
+		c.cfg.Keys = append(slices.Clip(c.cfg.Keys), key.Public)
+		c.guard.AddKey(key)
+	}
+	c.nextKey = key.Public
+	c.move = &move{Swap{Seat: c.members.Seats[c.me].Name, Outgoing: c.cfg.Identity, Identity: c.cfg.Identity, Address: address, Key: key.Public}, c.now.Mono}
+}
+
+// Outgrown reports that the log lists a key of this voter's next notary. The core has then stopped.
+// The caller must store its commits, and start another.
+func (c *Core) Outgrown() bool { return c.guard.Outgrown() }
 
 // asks is the swap or move that this voter's statuses carry, or nil.
 func (c *Core) asks() *Swap {
@@ -76,6 +100,8 @@ func (c *Core) moveOverdue() bool {
 func (c *Core) finishMove(wasProven bool) {
 	switch {
 	case c.proven():
+	case c.Outgrown():
+		c.displaced = true
 	case c.seated() && c.members.Seats[c.me].Key == c.nextKey:
 		c.key, c.move = c.nextKey, nil
 	case wasProven:

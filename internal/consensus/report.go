@@ -30,6 +30,7 @@ type Counts struct {
 type SeatReport struct {
 	Heard, Proven, Current, Lost bool
 	HasNotary, Vouched           bool // as in Status
+	OnlyMarked                   bool // it is Marked, and not Vouched
 	RoundTrip, SyncTime          time.Duration
 	ClockAhead                   time.Duration // of this voter's clock
 	ClockDoubt                   time.Duration // the most by which that may be wrong
@@ -43,6 +44,7 @@ type Report struct {
 	Leader     int              // or NoLeader
 	Key        verify.PublicKey // zero until the mark names it, since a swap may ask for it
 	Admitted   bool             // its lane is in the term
+	Marked     bool             // as in rollback.Guard
 	Term       verify.Term
 	Certified  verify.Tail
 	Veto       verify.Tail // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
@@ -91,8 +93,10 @@ func (c *Core) Report() Report {
 		if s == nil || !c.seated() {
 			continue
 		}
-		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, HasNotary: s.HasNotary, Vouched: s.Vouched, SyncTime: c.syncTime()}
-		if i != c.me {
+		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, HasNotary: s.HasNotary, Vouched: s.Vouched, OnlyMarked: s.Marked, SyncTime: c.syncTime()}
+		if i == c.me {
+			r.Marked = c.guard.Marked()
+		} else {
 			seat.RoundTrip, seat.SyncTime = c.roundTrip(c.me, i), s.SyncTime
 			seat.ClockAhead, seat.ClockDoubt = c.clockAhead(&c.peers[i])
 		}
@@ -104,6 +108,8 @@ func (c *Core) Report() Report {
 
 func (c *Core) state(lost int) State {
 	switch {
+	case c.Outgrown():
+		return StateCatchingUp
 	case c.displaced:
 		return StateDisplaced
 	case c.Retired():

@@ -68,8 +68,8 @@ func (c voterControl) Move(ctx context.Context) error {
 	if err := c.api.Vouch(ctx); err != nil {
 		return err
 	}
-	if notary := c.notary.client.Load(); notary != nil {
-		if err := config.CheckNotary(notary.Status().Address, c.Settings.Address); err != nil {
+	if n := c.notary.notaries.Load(); n != nil {
+		if err := config.CheckNotary(n.appointed.Status().Address, c.Settings.Address); err != nil {
 			return refusal(ctx, fmt.Errorf("first give this voter another notary with tally notary replace: %w", err))
 		}
 	}

@@ -10,30 +10,29 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect/v2"
-
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/net/pki"
-	"tally/internal/node/config"
 	"tally/internal/notary"
 	"tally/internal/notary/appointment"
 	"tally/internal/notary/remote"
-	"tally/internal/state"
 	"tally/internal/voter"
 	"tally/verify"
 )
 
-// notaryLink keeps a voter connected to the notary that is appointed for it. The client is always that of the book's appointment.
-type notaryLink struct {
-	node   *node
-	client atomic.Pointer[remote.Client] // nil while there is no notary
-	asked  atomic.Bool                   // its peers, whether the log lists a later one
+// notaryEvery paces what a notaryLink does by itself.
+const notaryEvery = 100 * time.Millisecond
 
-	mu   sync.Mutex // held from a change of the book until the voter has the new client
+// notaryLink keeps a voter connected to the notaries that its book names.
+type notaryLink struct {
+	node     *node
+	notaries atomic.Pointer[notaries] // nil while there is none
+	asked    atomic.Bool              // its peers, whether the log lists a later one
+	told     atomic.Bool              // by a peer or an operator, which one it has
+
+	mu   sync.Mutex // held from a change of the book until the voter has the new notaries
 	book *appointment.Book
-	whom *appointment.Identity // the client calls
 }
 
 // openNotaryLink comes after the replica opens, and before the voter does.
@@ -55,20 +54,22 @@ func (n *node) openNotaryLink() (_ *notaryLink, err error) {
 	return l, nil
 }
 
-var errPeersNotAsked = errors.New("this voter first asks its peers which notary it has")
-
-// connect makes the client for the book's appointment.
-func (l *notaryLink) connect() *remote.Client {
-	whom := l.book.Notary()
-	client := remote.NewClient(l.node.transport, l.book.Address(), l.node.Genesis.ID(), func(name string, i notary.Introduction, r notary.Request) error {
-		if r.Opens() && !l.asked.Load() { // A wiped or restored folder may know only a notary that was replaced.
-			return errPeersNotAsked
+// connect makes the clients for what the book says.
+func (l *notaryLink) connect() *notaries {
+	via, cluster := l.node.transport, l.node.Genesis.ID()
+	n := &notaries{node: l.node, whom: l.book.Notary(), kept: l.book.Former()}
+	n.appointed = remote.NewClient(via, l.book.Address(), cluster, func(name string, i notary.Introduction, r notary.Request) error {
+		// A wiped or restored folder may know only a notary that was replaced, and has no use for a key until a peer is there.
+		if r.Opens() && !l.told.Load() && (!l.asked.Load() || !l.node.voter.HoldsListedKey()) {
+			return voter.ErrAwaitsPeer
 		}
-		return whom.Vet(name, i, r)
+		return n.whom.Vet(name, i, r)
 	})
-	l.whom = whom
-	l.client.Store(client)
-	return client
+	if n.kept != (appointment.Former{}) {
+		n.former = remote.NewClient(via, n.kept.Address, cluster, n.kept.Vet)
+	}
+	l.notaries.Store(n)
+	return n
 }
 
 // allowed reports whether every node's build knows notaries.
@@ -77,36 +78,37 @@ func (l *notaryLink) allowed() bool {
 }
 
 func (l *notaryLink) caller() notary.Caller {
-	if client := l.client.Load(); client != nil {
-		return client
+	if n := l.notaries.Load(); n != nil {
+		return n
 	}
 	return nil
 }
 
 // run keeps the book and the log in step, and the connection open, until ctx ends.
 func (l *notaryLink) run(ctx context.Context) error {
-	const every, patience = 100 * time.Millisecond, 5 * time.Second
+	const patience = 5 * time.Second
 	var probing sync.WaitGroup
 	defer probing.Wait()
+	probing.Go(func() { l.keepChanging(ctx) })
 	probing.Go(func() {
-		for ; ctx.Err() == nil; wait.Tick(ctx, every) {
-			if client := l.client.Load(); client != nil {
-				_ = client.Probe(ctx) // Its status keeps the outcome.
+		for ; ctx.Err() == nil; wait.Tick(ctx, notaryEvery) {
+			if n := l.notaries.Load(); n != nil {
+				_ = n.inUse().Probe(ctx) // Its status keeps the outcome.
 			}
 		}
 	})
 	probing.Go(func() {
-		if l.client.Load() != nil {
+		if l.notaries.Load() != nil {
 			l.askPeers(ctx)
 		}
 		l.asked.Store(true)
 		for wait.Sleep(ctx, time.Second) {
-			if client := l.client.Load(); client != nil && cmp.Or(client.Status().Problem, l.node.voter.Status().Notary.Err) != nil {
+			if n := l.notaries.Load(); n != nil && cmp.Or(n.inUse().Status().Problem, l.node.voter.Status().Notary.Err) != nil {
 				l.askPeers(ctx)
 			}
 		}
 	})
-	for ; ctx.Err() == nil; wait.Tick(ctx, every) {
+	for ; ctx.Err() == nil; wait.Tick(ctx, notaryEvery) {
 		changes, err := l.reconcile()
 		if len(changes) > 0 && l.node.voter.Fit() && l.node.replica.Facts().Rules() >= verify.FourthRules {
 			logging, cancel := context.WithTimeout(ctx, patience)
@@ -135,16 +137,19 @@ func (l *notaryLink) askPeers(ctx context.Context) {
 	defer asking.Wait()
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		asking.Go(func() {
-			found, err := adminAt(votersOnly{web}, address).FindNotary(ctx, &tallyv1.FindNotaryRequest{})
-			if err == nil {
-				_ = l.change(func() error { return l.book.Learn(found.GetAppointment()) }) // The next round tries again.
+			found, err := adminAt(votersOnly{web, n.name}, address).FindNotary(ctx, &tallyv1.FindNotaryRequest{})
+			if err == nil && l.change(func() error { return l.book.Learn(found.GetAppointment()) }) == nil { // Else the next round tries again.
+				l.told.Store(true)
 			}
 		})
 	}
 }
 
-// votersOnly takes no answer from a learner, which may lie.
-type votersOnly struct{ *http.Client }
+// votersOnly takes no answer from a learner, which may lie, or from this voter itself.
+type votersOnly struct {
+	*http.Client
+	self string
+}
 
 func (v votersOnly) Do(request *http.Request) (*http.Response, error) {
 	response, err := v.Client.Do(request)
@@ -154,6 +159,9 @@ func (v votersOnly) Do(request *http.Request) (*http.Response, error) {
 	peer, _ := pki.IdentityOf(response.TLS.PeerCertificates[0]) // The handshake has checked it.
 	if err := peer.Require(pki.Voter); err != nil {
 		return nil, errors.Join(err, response.Body.Close())
+	}
+	if peer.Name == v.self {
+		return nil, errors.Join(voter.ErrAwaitsPeer, response.Body.Close())
 	}
 	return response, nil
 }
@@ -168,8 +176,7 @@ func (l *notaryLink) change(edit func() error) error {
 
 func (l *notaryLink) reconcile() (changes []verify.Change, err error) {
 	err = l.change(func() error {
-		// All three voters see an upgrade at once, and if each then gave up its key, none could admit the others' next.
-		if l.book.Address() == "" && l.node.Settings.Notary != "" && l.allowed() && !isProven(l.node.voter.Status()) {
+		if l.allowed() {
 			l.book.HeedSetting()
 		}
 		changes, err = l.book.Reconcile(l.node.replica.Facts())
@@ -181,87 +188,45 @@ func (l *notaryLink) reconcile() (changes []verify.Change, err error) {
 func isProven(s voter.Status) bool { return s.Seat >= 0 && s.Seats[s.Seat].Proven }
 
 func (l *notaryLink) follow() {
-	address, old := l.book.Address(), l.client.Load()
-	if l.book.Notary() == l.whom {
+	old := l.notaries.Load()
+	if l.book.Notary() == nil || old != nil && old.whom == l.book.Notary() && old.kept == l.book.Former() {
 		return
 	}
-	l.node.Logger.Info("this voter has a new notary", "address", address)
+	l.node.Logger.Info("this voter has a new notary", "address", l.book.Address())
 	l.node.voter.SetNotary(l.connect())
 	if old != nil {
-		old.Close()
+		old.close()
 	}
 }
 
 func (l *notaryLink) close() {
-	if client := l.client.Load(); client != nil {
-		client.Close()
+	if n := l.notaries.Load(); n != nil {
+		n.close()
 	}
 }
 
 func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
-	client := l.client.Load()
-	if client == nil {
+	n := l.notaries.Load()
+	if n == nil {
 		return nil
 	}
+	client, bound := n.inUse(), voting.Notary.Record.Notary
 	s := client.Status()
 	link := &tallyv1.NotaryLink{
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
-		Vouches:  s.Notary != notary.ID{} && voting.Notary.ID == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
-		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(l.node.notarised()),
+		Vouches:  s.Notary != notary.ID{} && bound == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
+		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(l.node.notarised()), Marked: voting.Notary.Marked,
 	}
-	if voting.Notary.ID != (notary.ID{}) {
-		link.BoundTo = voting.Notary.ID[:]
+	if bound != (notary.ID{}) {
+		link.BoundTo = bound[:]
+	}
+	if client != n.appointed {
+		link.NextAddress = n.appointed.Status().Address
 	}
 	if problem := cmp.Or(s.Problem, voting.Notary.Err); problem != nil {
 		link.Problem = problem.Error()
 	}
 	return link
-}
-
-func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.AppointNotaryRequest) error {
-	address := request.GetAddress()
-	if err := config.CheckNotary(address, c.Settings.Address); err != nil {
-		return connect.NewError(connect.CodeInvalidArgument, err.Error())
-	}
-	if !c.notary.allowed() {
-		return connect.NewError(connect.CodeFailedPrecondition, "the cluster still runs under the previous release's rules; give the notaries to tally upgrade finish")
-	}
-	trial := remote.NewClient(c.transport, address, c.Genesis.ID(), nil)
-	defer trial.Close()
-	if err := trial.Probe(ctx); err != nil {
-		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", err)
-	}
-	if !request.GetForPermit() {
-		if err := c.takeTurn(ctx, trial.Status().Notary); err != nil {
-			return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since %v", err)
-		}
-	}
-	c.Logger.Info("asked to use another notary", "by", pki.IdentityFrom(ctx).Name, "address", address)
-	return refusal(ctx, c.notary.change(func() error { return c.notary.book.Appoint(address, trial.Status().Name, time.Now()) }))
-}
-
-// takeTurn fails unless both other voters go on voting while this one changes its notary.
-func (c voterControl) takeTurn(ctx context.Context, next notary.ID) error {
-	if c.voter.Status().Notary.ID == next {
-		return nil // The notary has only moved, so the key stays, and no new epoch would end the turn.
-	}
-	// The turn is read first, so that the check comes after whatever has ended the last one.
-	view := c.replica.View()
-	turn, taken := appointment.TakeTurn(view.Facts, c.name, view.Trust.History().Membership().Epoch, view.Certificate.Time)
-	if err := c.voter.MayChangeNotary(); err != nil {
-		return err
-	}
-	switch s := c.voter.Status(); {
-	case s.Seat < 0 || !s.Seats[s.Seat].Signs():
-		return nil // It can log nothing, and need not: no peer passes that check meanwhile.
-	case taken != nil:
-		return taken
-	}
-	_, err := c.voter.Amend(ctx, pki.IdentityFrom(ctx).Name, turn)
-	if errors.Is(err, state.ErrConflict) {
-		return appointment.ErrNotYourTurn
-	}
-	return err
 }
 
 func (c voterControl) FindNotary(voter string) []byte {

@@ -50,7 +50,7 @@ func (n *node) askAboutNotaries(ctx context.Context, address string) {
 	web := n.transport.HTTPClient()
 	defer web.CloseIdleConnections()
 	known := n.replica.Trust().History().Membership().Epoch
-	testimony, _ := adminAt(votersOnly{web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known)}) // Silence shows nothing.
+	testimony, _ := adminAt(votersOnly{Client: web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known)}) // Silence shows nothing.
 	if c, err := verify.ParseCertificate(testimony.GetNotarised()); err == nil {
 		n.register.HearNotary(c)
 		n.showRegister()

@@ -179,63 +179,31 @@ func (k *keyring) all() []signingKey {
 	return slices.Clone(k.keys)
 }
 
-func (k *keyring) public() (keys []verify.PublicKey) {
+func (k *keyring) ring() (ring rollback.Ring) {
 	for _, key := range k.all() {
-		keys = append(keys, key.public())
+		ring = append(ring, rollback.Key{Public: key.public(), Binding: key.binding})
 	}
-	return keys
+	return ring
 }
 
-// newestBinding names the record that the disk goes on with, or is zero.
-func (k *keyring) newestBinding() notary.Binding {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if len(k.keys) == 0 {
-		return notary.Binding{}
-	}
-	return k.keys[len(k.keys)-1].binding
-}
+func (k *keyring) public() []verify.PublicKey { return k.ring().Public() }
 
-// unbound lists the keys that a record knows nothing of.
-func (k *keyring) unbound(binding notary.Binding) (keys []verify.PublicKey) {
-	for _, key := range k.all() {
-		if key.binding != binding {
-			keys = append(keys, key.public())
-		}
-	}
-	return keys
-}
-
-// bindings lists the records of the keys that a history has not superseded, oldest first.
-func (k *keyring) bindings(history *verify.History) (bindings []notary.Binding) {
-	keep := rollback.KeysToKeep(k.public(), history)
-	for _, key := range k.all() {
-		if slices.Contains(keep, key.public()) {
-			bindings = append(bindings, key.binding)
-		}
-	}
-	return slices.Compact(bindings)
-}
-
-// add makes a new key durable, as it must be before it is asked for (R8). With no binding it takes that of the newest key.
-func (k *keyring) add(binding *notary.Binding) (verify.PublicKey, error) {
+// add makes a new key durable, as it must be before it is asked for (R8).
+func (k *keyring) add(binding notary.Binding) (verify.PublicKey, error) {
 	_, key, err := ed25519.GenerateKey(rand.Reader)
 	if err != nil {
 		return verify.PublicKey{}, err
 	}
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	if binding == nil {
-		binding = new(k.newestBinding())
-	}
-	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{key, *binding}))
+	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{key, binding}))
 }
 
 // prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.
 func (k *keyring) prune(history *verify.History) error {
 	k.changing.Lock()
 	defer k.changing.Unlock()
-	keys, keep := k.all(), rollback.KeysToKeep(k.public(), history)
+	keys, keep := k.all(), k.ring().Kept(history).Public()
 	if len(keep) == len(keys) && (len(keys) == 0 || k.isStored(keys)) {
 		return nil
 	}

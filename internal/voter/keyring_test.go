@@ -17,7 +17,7 @@ import (
 func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 	fsys := disktest.Wrap(disk.OS{})
 	keys := newKeyring(fsys, t.TempDir())
-	logtest.Must(keys.add(nil))
+	logtest.Must(keys.add(notary.Binding{}))
 	seed := keys.all()[0].private.Seed()
 	fsys.Set(func(_, name string) error {
 		if strings.HasSuffix(name, ".tmp") {
@@ -26,7 +26,7 @@ func TestErasingTheKeysNeedsNoRoomAndIsForGood(t *testing.T) {
 		return nil
 	})
 	testkit.Must(t, keys.erase())
-	_, _ = keys.add(nil)
+	_, _ = keys.add(notary.Binding{})
 	if stored, _ := os.ReadFile(keys.path); bytes.Contains(stored, seed) || len(keys.all()) > 0 {
 		t.Error("a key is left")
 	}
@@ -37,14 +37,14 @@ func TestTheKeyFileChangesItsVersionOnlyForANotary(t *testing.T) {
 	t.Parallel()
 	fsys, binding := disk.NewMem(), notary.Binding{Notary: notary.ID{1}, Record: notary.RecordID{2}}
 	keys := newKeyring(fsys, "/data")
-	first := logtest.Must(keys.add(nil))
+	first := logtest.Must(keys.add(notary.Binding{}))
 	if raw := logtest.Must(disk.ReadFile(fsys, keys.path)); raw[0] != 1 || len(raw) != 1+4+32+32 {
 		t.Errorf("with no notary it is %x", raw)
 	}
-	logtest.Must(keys.add(&binding))
-	logtest.Must(keys.add(nil)) // as in a move
+	logtest.Must(keys.add(binding))
+	logtest.Must(keys.add(binding)) // as in a move
 	keys = logtest.Must(openKeyring(fsys.Crash(nil), "/data"))
-	if unbound := keys.unbound(binding); len(keys.public()) != 3 || keys.newestBinding() != binding || len(unbound) != 1 || unbound[0] != first {
+	if unbound := keys.ring().Unbound(binding); len(keys.public()) != 3 || len(unbound) != 1 || unbound[0] != first {
 		t.Errorf("after a power cut the keys are %v, of which %v are not bound", keys.public(), unbound)
 	}
 	if BindFirstKey(fsys, "/data", binding) == nil {

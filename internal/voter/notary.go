@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
@@ -19,26 +18,13 @@ import (
 
 // NotaryStatus says how a voter stands with its notary (R16).
 type NotaryStatus struct {
-	Used    bool          // it has one, or its keys need one
-	ID      notary.ID     // of the notary that its newest key is bound to
-	Vouched bool          // that notary has recorded every vote of the listed key, so this disk counts in an unattended start
-	Waiting time.Duration // for how long the call in hand has had no answer
-	Latency time.Duration // of the last call that had one
-	Err     error         // of the last attempt, if it failed
-}
-
-// SetNotary gives a running voter its first notary, or another. If that is not the one that its key is bound to, the voter
-// makes a new key, and is unproven until both peers readmit it. So ask MayChangeNotary first, unless a permit is to follow.
-// The caller must first make sure that the next start has it in its Config, and that the log is under rules 4.
-func (v *Voter) SetNotary(caller notary.Caller) { v.notary.set(caller) }
-
-// MayChangeNotary returns ErrQuorum unless both other voters could carry the log and readmit this one.
-func (v *Voter) MayChangeNotary() error {
-	r := v.Status().Report
-	if r.Seat < 0 {
-		return nil // It is a candidate, or already waits for a notary, so no quorum has it to lose.
-	}
-	return checkSigning(r, r.Membership.Seats[r.Seat].Name)
+	Used    bool           // it has one, or its keys need one
+	Record  notary.Binding // the one in use
+	Vouched bool           // that notary has recorded every vote of the listed key, so this disk counts in an unattended start
+	Marked  bool           // its mark proves its disk for the listed key, whatever has become of that key's notary
+	Waiting time.Duration  // for how long the call in hand has had no answer
+	Latency time.Duration  // of the last call that had one
+	Err     error          // of the last attempt, if it failed
 }
 
 // BindFirstKey binds the one key of a new cluster's voter to the record that notary.First made for it.
@@ -56,23 +42,33 @@ func BindFirstKey(fsys disk.FS, dataDir string, binding notary.Binding) error {
 // errStale ends a session whose notary has recorded a write that it lacks.
 var errStale = errors.New("this voter's notary has recorded votes that it lacks")
 
-// askNotary is a start's first call. It returns what the notary says of the record of the disk's newest key, and 0 if the voter has no notary.
-func (s *session) askNotary(ctx context.Context, last rollback.Stamp) (rollback.Notarised, notary.Verdict, error) {
+// askNotary is a start's first call. It returns the record to go on with and what its notary says of it, or 0 if the voter goes on without one.
+func (s *session) askNotary(ctx context.Context, last rollback.Stamp, left rollback.Left, history *verify.History) (rollback.Notarised, notary.Verdict, error) {
 	v := s.voter
-	binding := v.keys.newestBinding()
-	if binding == (notary.Binding{}) {
-		if v.notary.appointed() || v.logListsNotary() {
-			return rollback.Notarised{}, notary.Unknown, nil
+	records := v.keys.ring().Records(last, history)
+	for _, binding := range records {
+		v.record.Store(&binding)
+		if binding == (notary.Binding{}) {
+			if v.marked.Load() || len(records) == 1 && !v.notary.appointed() && !v.logListsNotary() {
+				return rollback.Notarised{}, 0, nil
+			}
+			continue
 		}
-		return rollback.Notarised{}, 0, nil
+		// The last process may have died before its last sync, and the notary must never be ahead of the disk.
+		if err := s.sync(ctx); err != nil {
+			return rollback.Notarised{}, 0, err
+		}
+		request := rollback.StartRequest(v.cluster(), binding, last)
+		verdict, err := v.askAtStart(ctx, request)
+		if verdict != notary.Unknown {
+			return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, err
+		}
+		left = left.With(request)
+		if err := v.saveLeft(ctx, left); err != nil {
+			return rollback.Notarised{}, 0, err
+		}
 	}
-	// The last process may have died before its last sync, and the notary must never be ahead of the disk.
-	if err := s.sync(ctx); err != nil {
-		return rollback.Notarised{}, 0, err
-	}
-	request := rollback.StartRequest(v.cluster(), binding, last)
-	verdict, err := v.askAtStart(ctx, request)
-	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, err
+	return rollback.Notarised{}, notary.Unknown, nil
 }
 
 func (v *Voter) askAtStart(ctx context.Context, request notary.Request) (notary.Verdict, error) {
@@ -88,12 +84,15 @@ func (v *Voter) logListsNotary() bool {
 	return len(v.cfg.Replica.Facts().Get(verify.FactNotary, v.identity).Value) > 0
 }
 
+func newRecordID() (id notary.RecordID) {
+	_, _ = rand.Read(id[:]) // It never fails.
+	return id
+}
+
 // openRecord gets a record for a key that is about to be made.
-func (v *Voter) openRecord(ctx context.Context) (binding notary.Binding, _ error) {
-	_, _ = rand.Read(binding.Record[:]) // It never fails.
-	answer, err := v.notary.call(ctx, notary.Request{Cluster: v.cluster(), Binding: binding})
-	binding.Notary = answer.Notary
-	return binding, err
+func (v *Voter) openRecord(ctx context.Context, id notary.RecordID, call func(context.Context, notary.Request) (notary.Answer, error)) (notary.Binding, error) {
+	answer, err := call(ctx, notary.Request{Cluster: v.cluster(), Binding: notary.Binding{Record: id}})
+	return notary.Binding{Notary: answer.Notary, Record: id}, err
 }
 
 // keepNotarising has the notary record each finished sync. The store's own note of that sync overlaps the call, and the next sync overlaps both.
@@ -135,22 +134,6 @@ func (s *session) keepNotarising(ctx context.Context) error {
 	}
 }
 
-// handOverTime bounds how long a voter that is to take its first notary waits for another to take the lead.
-const handOverTime = 2 * time.Second
-
-// awaitFirstNotary ends a session that has no notary once the voter is given one.
-func (s *session) awaitFirstNotary(ctx context.Context) error {
-	for !s.voter.notary.appointed() {
-		if !wait.Sleep(ctx, watchEvery) {
-			return nil
-		}
-	}
-	leaving, cancel := context.WithTimeout(ctx, handOverTime)
-	defer cancel()
-	s.voter.Leave(leaving)
-	return fmt.Errorf("%w: %s", ErrReload, rollback.CauseNewNotary)
-}
-
 // connecting comes before a new connection to a peer carries anything.
 func (v *Voter) connecting() {
 	v.metPeer.Store(true)
@@ -161,8 +144,9 @@ func (v *Voter) connecting() {
 
 func (v *Voter) notaryStatus(r consensus.Report) NotaryStatus {
 	status := v.notary.status()
-	status.ID = v.keys.newestBinding().Notary
-	status.Used = v.notary.appointed() || status.ID != notary.ID{}
+	status.Record = v.Record()
+	status.Marked = r.Marked || v.session.Load() == nil && v.marked.Load()
+	status.Used = v.notary.appointed() || status.Record != notary.Binding{}
 	status.Vouched = r.Seat >= 0 && r.Key != verify.PublicKey{} && r.Seats[r.Seat].Vouched
 	return status
 }

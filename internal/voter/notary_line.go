@@ -20,6 +20,9 @@ const (
 	alarmNotary = "notary_unreachable"
 )
 
+// ErrAwaitsPeer is from a caller that holds a request back, since a wiped or restored folder may know only a notary that was replaced.
+var ErrAwaitsPeer = errors.New("this voter waits for another voter to say which notary it has")
+
 var errNoNotary = errors.New("this voter's key is bound to a notary, and it has not been told where that is")
 
 // notaryLine is the voter's present way to its notary. It is safe for concurrent use, and takes one call at a time.
@@ -122,9 +125,14 @@ func (l *notaryLine) status() NotaryStatus {
 // keepAlarm runs beside the sessions, since a start waits for the notary too.
 func (l *notaryLine) keepAlarm(ctx context.Context, alarms *alarm.Board) {
 	defer alarms.Clear(alarmNotary)
-	for wait.Sleep(ctx, 2*watchEvery) {
-		status := l.status()
-		if status.Waiting < alarmAfter {
+	for alone := false; wait.Sleep(ctx, 2*watchEvery); {
+		status, was := l.status(), alone
+		if alone = status.Waiting >= alarmAfter && errors.Is(status.Err, ErrAwaitsPeer); alone {
+			alarms.Raise("voter_unproven", "this voter needs a new key, and waits for another voter to say which notary it has", "Bring back both other voters. They readmit this one by themselves.")
+		} else if was {
+			alarms.Clear("voter_unproven")
+		}
+		if alone || status.Waiting < alarmAfter {
 			alarms.Clear(alarmNotary)
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
+	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -45,22 +46,40 @@ func (v *Voter) sayRetired() {
 func (v *Voter) Move() error {
 	v.tenure.moving.Lock()
 	defer v.tenure.moving.Unlock()
+	s := v.session.Load()
 	var needed bool
-	var key verify.PublicKey
-	err := v.ask(func(c *consensus.Core) (err error) {
+	var key rollback.Key
+	err := s.ask(func(c *consensus.Core) (err error) {
 		needed, err = c.MayMove(v.cfg.Address)
-		key = c.PendingKey()
+		key = s.pendingKey()
 		return err
 	})
 	if err != nil || !needed {
 		return err
 	}
-	if key == (verify.PublicKey{}) {
-		if key, err = v.keys.add(nil); err != nil {
+	if key == (rollback.Key{}) {
+		if key, err = s.makeKey(s.binding); err != nil {
 			return err
 		}
 	}
-	return v.ask(func(c *consensus.Core) error { return c.AskMove(v.cfg.Address, key) })
+	return s.ask(func(c *consensus.Core) error { return c.AskMove(v.cfg.Address, key) })
+}
+
+// pendingKey needs the session's lock.
+func (s *session) pendingKey() rollback.Key {
+	key := s.core.PendingKey()
+	return rollback.Key{Public: key, Binding: s.voter.keys.ring().BindingOf(key)}
+}
+
+// makeKey is for a running core. The next start waits for it, so that the keys stay in the order of their use.
+func (s *session) makeKey(binding notary.Binding) (rollback.Key, error) {
+	s.keying.Lock()
+	defer s.keying.Unlock()
+	if s.voter.session.Load() != s {
+		return rollback.Key{}, ErrUnavailable
+	}
+	key, err := s.voter.keys.add(binding)
+	return rollback.Key{Public: key, Binding: binding}, err
 }
 
 // vacancy is for how long both peers send to a displaced process before it takes the seat's holder for gone.

@@ -21,7 +21,7 @@ type unstarted struct {
 // showUnstarted writes nothing. The caller calls hide before it makes a core that runs, since both share the origin.
 func (v *Voter) showUnstarted(records []consensus.Record, damaged bool) error {
 	view, last := v.cfg.Replica.View(), consensus.LastStamp(records)
-	standing, _, err := v.assessAlone(last, damaged, view.Trust.History())
+	standing, _, err := v.assess(last, damaged, view.Trust.History())
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tally/internal/consensus"
+	"tally/internal/notary"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
@@ -21,7 +22,7 @@ func TestAKeyIsDurableOnceItIsAdded(t *testing.T) {
 	testkit.Must(t, SeedKey(fsys, "/data", first))
 	keys, err := openKeyring(fsys, "/data")
 	testkit.Must(t, err)
-	second, err := keys.add(nil)
+	second, err := keys.add(notary.Binding{})
 	testkit.Must(t, err)
 	keys, err = openKeyring(fsys.Crash(nil), "/data")
 	testkit.Must(t, err)

@@ -10,6 +10,7 @@
 //	witness_wait.go          the same beside a peer that was away, if a learner or the archive knows more (R9)
 //	forgotten_signature.go   any disk that meets a signature of its own that it never made (R13)
 //	notary_record.go         any number of disks and memories that went back, while their notaries remember (R16)
+//	ring.go                  the same, while a voter changes its notary (R16)
 //	left_records.go          the same, if a notary first answered from the wrong folder (R16)
 //	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
 //	lost_disk.go             the same beside a disk that is lost, if its notary knows more (R17)
@@ -63,6 +64,7 @@ type Word struct {
 	Echoed     uint64 // the run of this voter that it has heard
 
 	HasNotary, Vouched, Lost bool
+	Marked                   bool // and not Vouched
 	Held                     position.Position
 }
 
@@ -88,7 +90,7 @@ type Guard struct {
 func NewGuard(v Voter, cluster verify.ClusterID, timing policy.Timing, s Standing, run uint64) *Guard {
 	g := &Guard{
 		voter: v, cluster: cluster, timing: timing, record: newRecord(s.Notarised), afterLoss: s.AfterLoss,
-		marks: marks{run: run, from: s.From, floor: s.Floor, anchored: s.Anchored}, counts: resumeCounts(s.Counts), wait: newWitnessWait(),
+		marks: marks{run: run, from: s.From, givenUp: s.GivenUp, floor: s.Floor, anchored: s.Anchored}, counts: resumeCounts(s.Counts), wait: newWitnessWait(),
 		muster: muster{at: v.Now(), until: v.Now() + timing.WitnessWait()},
 	}
 	if s.Lost {

@@ -18,10 +18,10 @@ func (l Left) With(r notary.Request) Left {
 	return append(slices.DeleteFunc(slices.Clone(l), func(old notary.Request) bool { return old.Binding == r.Binding }), r)
 }
 
-// Open returns those that are still to be asked, given the bindings of the KeysToKeep, oldest first.
-func (l Left) Open(kept []notary.Binding) Left {
+// Open returns those that are still to be asked, given the Kept keys and the record in use.
+func (l Left) Open(kept Ring, inUse notary.Binding) Left {
 	return slices.DeleteFunc(slices.Clone(l), func(r notary.Request) bool {
-		return !slices.Contains(kept, r.Binding) || r.Binding == kept[len(kept)-1]
+		return kept.age(r.Binding.Record) < 0 || r.Binding == inUse
 	})
 }
 

@@ -31,7 +31,8 @@ type Mark struct {
 	Floor Write
 	// Counts is empty until the switch to rules 3, and is then left out, so that earlier builds read the mark.
 	Counts Counts
-	// NextKey is one that the holder of Key has asked for in a move. It is left out while there is none.
+	// NextKey is one that the holder of Key has asked for in a move, or the listed one, if that was given up with its record.
+	// It is left out while there is none.
 	NextKey verify.PublicKey
 }
 
@@ -87,6 +88,8 @@ type marks struct {
 	run  uint64 // names this process
 	from Write  // the marked write that it found on its disk
 
+	givenUp verify.PublicKey // as in Standing
+
 	floor    Write // as in Mark
 	anchored bool  // this is the folder that quorums rely on, so the floor follows its writes
 
@@ -127,6 +130,9 @@ func (g *Guard) NextMark(nextKey verify.PublicKey) *Mark {
 	m := &g.marks
 	mark := m.synced
 	mark.Counts.Heard, mark.Counts.Told = g.counts.next.Heard, g.counts.next.Told
+	if !g.proven() && g.Marked() {
+		nextKey = m.givenUp
+	}
 	if nextKey != mark.Key {
 		mark.NextKey = nextKey
 	}

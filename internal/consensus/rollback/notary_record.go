@@ -19,6 +19,7 @@ type Notarised struct {
 	Digest  notary.Digest      // what the record holds
 	Unbound []verify.PublicKey // the disk's keys that are bound to another record, or to none
 	Reach   notary.Reach       // of this voter's earlier processes, from the notary's introduction
+	Later   []verify.PublicKey // those of them whose records are newer
 }
 
 // Claim is a stamp's part in this: the record is at one of From or at To, unless another disk has moved it.
@@ -28,11 +29,11 @@ type Claim struct {
 	To     notary.Digest
 }
 
-// StartRequest is a start's first call, for the record of the disk's newest key. The disk must be durable up to its last stamp.
+// StartRequest is a start's first call, for one of Ring.Records. The disk must be durable up to its last stamp.
 // It moves the record to that stamp, so that a late call of the last process changes nothing.
-func StartRequest(cluster verify.ClusterID, newest notary.Binding, last Stamp) notary.Request {
-	r := notary.Request{Cluster: cluster, Binding: newest}
-	if last.Claim.Record == newest.Record {
+func StartRequest(cluster verify.ClusterID, binding notary.Binding, last Stamp) notary.Request {
+	r := notary.Request{Cluster: cluster, Binding: binding}
+	if last.Claim.Record == binding.Record {
 		r.From, r.To = last.Claim.From, last.Claim.To
 	}
 	return r
@@ -42,14 +43,18 @@ func StartRequest(cluster verify.ClusterID, newest notary.Binding, last Stamp) n
 // After any verdict but Recorded, the caller binds the new key to a new record. After Stale it first erases the disk's keys,
 // so that a crash cannot hide the loss. Unbound is as in Notarised, for the record that was asked.
 func (s Standing) WithVerdict(v notary.Verdict, unbound []verify.PublicKey) Standing {
-	if v == notary.Recorded && slices.Contains(unbound, s.Key) { // The last start ended before its mark named its new key.
+	if v == notary.Recorded && slices.Contains(unbound, s.Key) {
+		if s.other != (verify.PublicKey{}) && !slices.Contains(unbound, s.other) { // An earlier start has given it up, and made the next.
+			s.Key, s.GivenUp = s.other, s.Key
+			return s
+		}
 		v = notary.Unknown
 	}
 	switch {
 	case v == notary.Stale && !s.Lost:
 		return Standing{Cause: CauseStale, Floor: s.Floor, Lost: true}
 	case v == notary.Unknown && s.Cause == "":
-		return Standing{Cause: CauseNewNotary, From: s.From, Floor: s.Floor, Anchored: s.Anchored, AfterLoss: s.AfterLoss}
+		return Standing{Cause: CauseNewNotary, From: s.From, Floor: s.Floor, Anchored: s.Anchored, AfterLoss: s.AfterLoss, GivenUp: s.Key}
 	}
 	return s
 }
@@ -81,6 +86,11 @@ func (g *Guard) HasNotary() bool { return g.record.Binding != notary.Binding{} }
 // A voter with a notary says nothing until that has taken its first write.
 func (g *Guard) Vouched() bool {
 	return g.HasNotary() && g.seated() && !g.Lost() && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))
+}
+
+// Marked reports that the mark proves this disk for the seat's listed key, though that key's record may be gone.
+func (g *Guard) Marked() bool {
+	return g.proven() || g.seated() && !g.Lost() && g.listed(g.voter.Seat()) == g.marks.givenUp
 }
 
 // Disowns reports whether a start must pass over what a stamp covers. A disk that has lost data may hold, from under an earlier record,

@@ -37,7 +37,16 @@ type Standing struct {
 	AfterLoss verify.PublicKey
 	Counts    Counts           // the mark's
 	NextKey   verify.PublicKey // the mark's, if this disk holds it
-	Notarised Notarised        // the caller sets it
+	// GivenUp is a key that the mark still proves, and whose record is gone.
+	GivenUp   verify.PublicKey
+	Notarised Notarised // Under sets it
+
+	other verify.PublicKey // the mark's first key, where Key is its second
+}
+
+// Proven reports that the start may go on with the key that its log lists.
+func (s Standing) Proven(history *verify.History) bool {
+	return s.Cause == "" && Lists(history.Membership(), s.Key)
 }
 
 // LossMark proves no folder, and shows the loss again to a start on this one.
@@ -67,11 +76,14 @@ func Assess(mark *Mark, last Stamp, keys []verify.PublicKey, damaged bool, histo
 		s.Cause = CauseNoMark
 	case last.contains(mark.Write) && slices.Contains(keys, mark.NextKey) && Lists(history.Membership(), mark.NextKey):
 		s.Key, s.From, s.Counts = mark.NextKey, mark.Write, mark.Counts
+		if slices.Index(keys, mark.Key) > slices.Index(keys, mark.NextKey) {
+			s.other = mark.Key
+		}
 	case last.contains(mark.Write) && (!slices.Contains(keys, mark.Key) || replaced(mark.Key, history)):
 		s.Cause, s.From = CauseReplaced, mark.Write
 	case last.contains(mark.Write):
 		s.Key, s.From, s.Counts = mark.Key, mark.Write, mark.Counts
-		if slices.Contains(keys, mark.NextKey) {
+		if slices.Index(keys, mark.NextKey) > slices.Index(keys, mark.Key) {
 			s.NextKey = mark.NextKey
 		}
 	case s.Anchored || floor == Write{}:
@@ -97,11 +109,4 @@ func Lists(m verify.Membership, key verify.PublicKey) bool {
 func replaced(key verify.PublicKey, history *verify.History) bool {
 	return !Lists(history.Membership(), key) &&
 		slices.ContainsFunc(history.Eras(), func(e verify.Era) bool { return Lists(e.Membership, key) })
-}
-
-// KeysToKeep returns those of a voter's keys, oldest first, that no certificate has superseded (R8).
-// Every handover of the history must be durable on the voter's disk.
-func KeysToKeep(keys []verify.PublicKey, history *verify.History) []verify.PublicKey {
-	listed := slices.IndexFunc(keys, func(k verify.PublicKey) bool { return Lists(history.Membership(), k) })
-	return slices.DeleteFunc(slices.Clone(keys[max(listed, 0):]), func(k verify.PublicKey) bool { return replaced(k, history) })
 }

@@ -48,18 +48,26 @@ func TestAssess(t *testing.T) {
 	}
 }
 
+func keysToKeep(keys []verify.PublicKey, history *verify.History) []verify.PublicKey {
+	var ring Ring
+	for _, key := range keys {
+		ring = append(ring, Key{Public: key})
+	}
+	return ring.Kept(history).Public()
+}
+
 func TestAKeyIsErasedOnlyOnceALaterOneIsListed(t *testing.T) {
 	log := logtest.New("keys")
 	first, void, pending := log.History().Membership().Seats[0].Key, verify.PublicKey{1}, verify.PublicKey{2}
-	if keys := []verify.PublicKey{first, void, pending}; !slices.Equal(KeysToKeep(keys, log.History()), keys) {
+	if keys := []verify.PublicKey{first, void, pending}; !slices.Equal(keysToKeep(keys, log.History()), keys) {
 		t.Error("a key was erased while the first is listed")
 	}
 	log.Readmit(0)
 	second := log.History().Membership().Seats[0].Key
-	if got := KeysToKeep([]verify.PublicKey{first, void, second, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{second, pending}) {
+	if got := keysToKeep([]verify.PublicKey{first, void, second, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{second, pending}) {
 		t.Errorf("kept %v", got)
 	}
-	if got := KeysToKeep([]verify.PublicKey{first, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{pending}) {
+	if got := keysToKeep([]verify.PublicKey{first, pending}, log.History()); !slices.Equal(got, []verify.PublicKey{pending}) {
 		t.Errorf("a rolled-back disk kept %v", got)
 	}
 }
@@ -104,7 +112,7 @@ func TestAStartTakesItsNotarysVerdict(t *testing.T) {
 	}{
 		{kept, notary.Recorded, kept}, {rebooted, notary.Recorded, rebooted}, {damaged, notary.Recorded, damaged},
 		{kept, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {rebooted, notary.Stale, Standing{Cause: CauseStale, Lost: true}}, {damaged, notary.Stale, damaged},
-		{kept, notary.Unknown, Standing{Cause: CauseNewNotary}}, {rebooted, notary.Unknown, rebooted}, {damaged, notary.Unknown, damaged},
+		{kept, notary.Unknown, Standing{Cause: CauseNewNotary, GivenUp: kept.Key}}, {rebooted, notary.Unknown, rebooted}, {damaged, notary.Unknown, damaged},
 	} {
 		if got := c.found.WithVerdict(c.verdict, []verify.PublicKey{{3}}); !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%+v and verdict %d give %+v", c.found, c.verdict, got)

@@ -23,6 +23,8 @@ import (
 const (
 	version  = 1
 	fileName = "notary"
+	// turnKey is a row that the fifth release wrote, and that names no voter.
+	turnKey = ""
 )
 
 // appointment is the value of a [verify.FactNotary] under its voter's name, and the contents of the file.
@@ -69,7 +71,9 @@ type Book struct {
 	path, voter, setting string
 	newest               appointment
 	stored               bool // newest is more than the settings' word
+	told                 bool // a peer has named newest
 	notary               *Identity
+	former               Former
 }
 
 // Open reads the appointment in a voter's data folder. The setting is the address in its settings, if they have one.
@@ -82,7 +86,7 @@ func Open(fsys disk.FS, dir, voter, setting string) (*Book, error) {
 	if stored := parse(raw); stored.number > 0 {
 		b.newest, b.stored = stored, true
 	}
-	return b, b.readIdentity()
+	return b, errors.Join(b.readIdentity(), b.readFormer())
 }
 
 // HeedSetting makes the notary in the settings the voter's, if it has none. It waits for this call, since not every cluster can have notaries.
@@ -117,21 +121,29 @@ func (b *Book) Appoint(address, name string, now time.Time) error {
 	return b.notary.save()
 }
 
-// Learn takes up an appointment from this voter's log or another's, if it is newer.
-// The fifth release logged an edit of the settings under the number of the last one, so the settings decide a tie.
+// Learn takes up the appointment in a peer's log, unless it is older. The fifth release logged an edit of the settings
+// under the number of the last appointment, so two can tie.
 func (b *Book) Learn(logged []byte) error {
 	a := parse(logged)
-	edited := a.number == b.newest.number && a.address == b.setting && b.newest.address != b.setting
-	if a.number > b.newest.number || a.number > 0 && (!b.stored || edited) {
+	err := b.takeUp(a, true)
+	b.told = b.told || a.number > 0 && a == b.newest
+	return err
+}
+
+func (b *Book) takeUp(a appointment, winsTie bool) error {
+	tie := a.number == b.newest.number && a.address != b.newest.address
+	if a.number > b.newest.number || a.number > 0 && (!b.stored || tie && winsTie) {
 		return b.replace(a)
 	}
 	return nil
 }
 
 // Reconcile is Learn for the voter's own log. It returns the change that the log needs, if that has an older appointment.
+// That log may be far behind, so it wins a tie only if the settings agree with it, and no peer has said otherwise.
 func (b *Book) Reconcile(facts *state.Facts) ([]verify.Change, error) {
 	row := facts.Get(verify.FactNotary, b.voter)
-	if err := b.Learn(row.Value); err != nil || parse(row.Value) == b.newest {
+	a := parse(row.Value)
+	if err := b.takeUp(a, a.address == b.setting && !b.told); err != nil || a == b.newest {
 		return nil, err
 	}
 	return []verify.Change{row.Set(b.newest.encode())}, nil

@@ -116,30 +116,25 @@ func TestASettingWaitsUntilItIsHeeded(t *testing.T) {
 	}
 }
 
-func TestOneVoterAtATimeHasTheTurn(t *testing.T) {
+func TestTheFifthReleasesTurnIsNoAppointment(t *testing.T) {
 	w := newWorld(t)
-	rival := logtest.Must(appointment.TakeTurn(w.facts, "b", 3, 1000))
-	w.log([]verify.Change{logtest.Must(appointment.TakeTurn(w.facts, "a", 3, 1000))})
-	if _, _, err := w.facts.Amend(99, []verify.Change{rival}); !errors.Is(err, state.ErrConflict) {
-		t.Errorf("a second voter that read the same row gets %v", err)
-	}
-	for name, c := range map[string]struct {
-		voter   string
-		epoch   verify.Epoch
-		logTime int64
-		want    error
-	}{
-		"another voter":           {"b", 3, 10_999, appointment.ErrNotYourTurn},
-		"the same voter":          {"a", 3, 1000, nil},
-		"once a key is listed":    {"b", 4, 1000, nil},
-		"once it has gone unused": {"b", 3, 11_000, nil},
-	} {
-		if _, err := appointment.TakeTurn(w.facts, c.voter, c.epoch, c.logTime); !errors.Is(err, c.want) {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
+	w.log([]verify.Change{w.facts.Get(verify.FactNotary, "").Set([]byte{1})})
 	if logged := appointment.Logged(w.facts); len(logged) > 0 {
-		t.Errorf("the turn passes for an appointment: %v", logged)
+		t.Errorf("the log lists %v", logged)
+	}
+}
+
+func TestAVoterThatCopiesTheLogDoesNotReturnToAnEarlierNotaryOfTheSameNumber(t *testing.T) {
+	w := newWorld(t)
+	before := w.facts
+	w.start("second:1", "second:1")
+	edited := w.facts.Get(verify.FactNotary, "a").Value
+	w.facts = before
+	w.wipe()
+	book := w.start("first:1", "first:1")
+	testkit.Must(t, book.Learn(edited))
+	if logtest.Must(book.Reconcile(w.facts)); book.Address() != "second:1" {
+		t.Errorf("the voter uses %s", book.Address())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -71,10 +72,11 @@ func (a *app) notaryReplaceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replace SEAT --with HOST:PORT",
 		Short: "Give a seat's voter another notary, or its first, under load",
-		Long: `Have a seat's voter use the running notary at an address. The voter takes a new key under that notary, and the other
-two admit it, so both must be voting. The old notary may be dead. If this command is interrupted, run it again.
+		Long: `Have a seat's voter use the running notary at an address. The voter takes a new key under that notary, and votes
+under the old one until the log lists it. Both other voters must be voting. The old notary may be dead, and the others may
+then have been rebooted too. If this command is interrupted, run it again.
 
-If two notaries are lost for good, use tally resume --notary.`,
+If the log stands and this command refuses, as when two notaries are lost for good, use tally resume --notary.`,
 		Example: `  tally credentials issue b-notary-2 --role notary --address par-3.example:7400 --dir bank
   tally notary --config bank/nodes/b-notary-2      # on the new machine
   tally notary replace b --with par-3.example:7400`,
@@ -89,6 +91,10 @@ If two notaries are lost for good, use tally resume --notary.`,
 					return err
 				}
 				return a.print(done, func(w io.Writer) {
+					if len(done.WaitsFor) > 0 {
+						fmt.Fprintf(w, "%s at %s is the notary of %s. The log still waits for the notaries of: %s\n", plain(done.Notary), plain(done.Address), plain(done.Voter), plain(strings.Join(done.WaitsFor, ", ")))
+						return
+					}
 					fmt.Fprintf(w, "%s at %s is the notary of %s, which is voting. Stop any earlier notary of that voter, and revoke its credential.\n", plain(done.Notary), plain(done.Address), plain(done.Voter))
 				})
 			})

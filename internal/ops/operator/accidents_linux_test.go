@@ -239,7 +239,6 @@ func (a *accidents) replaceNotaryInAPowerCut() {
 	a.dawdle(500 * time.Millisecond)
 	cutPower(a.t, append(votersAndNotaries(a.Cluster), next))
 	command.Wait()
-	a.resumeIfAsked()
 	a.MustRun(replace...)
 	old.Kill()
 	a.Notaries[seat] = next

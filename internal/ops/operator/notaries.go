@@ -22,6 +22,8 @@ func (n Node) notaryLacks() string {
 	case link == nil:
 	case link.GetProblem() != "":
 		return link.GetProblem()
+	case link.GetNextAddress() != "":
+		return fmt.Sprintf("%s keeps the notary at %s until the log lists its key under the one at %s", n.Name, link.GetAddress(), link.GetNextAddress())
 	case !link.GetVouches():
 		return "it vouches for no listed key of " + n.Name + " yet"
 	case n.Status.GetNotaries()[n.Name] != link.GetAddress():
@@ -108,10 +110,12 @@ func (c *Cluster) notaryAt(address, name string) Node {
 }
 
 // resumesItself reports whether unproven voters need no operator: all three answer, and are vouched for or still wait for their notaries.
+// For one of them its mark will do.
 func (c *Cluster) resumesItself() bool {
-	return c.countVoters(func(n Node) bool {
+	doubted := slices.DeleteFunc(slices.Clone(c.Voters), func(n Node) bool {
 		return n.notary().GetVouches() || n.notary() != nil && (n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0)
-	}) == len(c.Voters)
+	})
+	return len(doubted) == 0 || len(doubted) == 1 && doubted[0].notary().GetMarked() && len(doubted[0].notary().GetBoundTo()) > 0
 }
 
 // hearNotaries returns the certificates that the notaries keep, by their own word and by their voters'.

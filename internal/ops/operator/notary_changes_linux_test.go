@@ -20,7 +20,7 @@ func resetNotary(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) {
 	n.Start()
 }
 
-func TestNotariesThatAreReplacedAtOnceTakeTurns(t *testing.T) {
+func TestAllNotariesAreReplacedAtOnce(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})
 	load := c.StartLoad()

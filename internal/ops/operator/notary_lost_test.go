@@ -6,10 +6,34 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-// Voter c cannot be admitted without b, and tally notary replace gives b no notary without c.
-func TestALostNotaryAndAnotherVotersPowerCutAreEndedByAResume(t *testing.T) {
+func replaceNotary(seat string, next *testcluster.Node, flags ...string) []string {
+	return append([]string{"notary", "replace", seat, "--with", next.Address}, flags...)
+}
+
+// Voter c cannot be admitted without b. Only b's mark can speak for its disk, so a reboot of b takes an operator's word.
+func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 	t.Parallel()
-	for name, leaveOut := range map[string]bool{"that installs a notary": false, "that leaves its seat out": true} {
+	for name, mend := range map[string]func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node){
+		"are ended by a new notary": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			c.MustRun(replaceNotary("b", next)...)
+		},
+		"are ended by a new notary after a restart": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			c.Voters[1].Kill()
+			c.Voters[1].Start()
+			c.MustRun(replaceNotary("b", next)...)
+		},
+		"are ended by a resume that leaves its seat out": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			c.MustFail(exitUnhealthy, []string{"status"}, "--without SEAT")
+			c.MustRun(resume("--without", "b")...)
+			c.MustRun(replaceNotary("b", next)...)
+		},
+		"need a resume once its own voter is rebooted too": func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			cutPower(t, c.Voters[1:2])
+			c.AwaitFailure(exitUnavailable, replaceNotary("b", next, "--timeout", "2s"), "nothing was changed", "tally resume")
+			c.AwaitFailure(exitUnavailable, resume("--timeout", "2s"), "add --notary")
+			c.MustRun(resume("--notary", "b="+next.Address)...)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startNotarized(t, testcluster.Options{Learners: 1})
@@ -21,16 +45,7 @@ func TestALostNotaryAndAnotherVotersPowerCutAreEndedByAResume(t *testing.T) {
 			c.AwaitAlarm("c", "voter_unproven")
 			mustBeStopped(t, c)
 			next := spareNotary(c, "b-notary-2")
-			replace := []string{"notary", "replace", "b", "--with", next.Address}
-			c.AwaitFailure(exitUnavailable, append(replace, "--timeout", "2s"), "nothing was changed", "tally resume")
-			if leaveOut {
-				c.MustFail(exitUnhealthy, []string{"status"}, "--without SEAT")
-				c.MustRun(resume("--without", "b")...)
-				c.MustRun(replace...)
-			} else {
-				c.AwaitFailure(exitUnavailable, resume("--timeout", "2s"), "add --notary")
-				c.MustRun(resume("--notary", "b="+next.Address)...)
-			}
+			mend(t, c, next)
 			c.MustRun("status", "--wait")
 			mustUse(t, c.Voters[1], next)
 			mustSave(t, c, "pay Bob", c.Learners...)

@@ -18,6 +18,8 @@ type Notarized struct {
 	Voter   string `json:"voter"`
 	Notary  string `json:"notary"`
 	Address string `json:"address"`
+	// WaitsFor names the seats whose notaries keep the log standing, if this one has only moved.
+	WaitsFor []string `json:"waits_for,omitempty"`
 }
 
 // ReplaceNotary has a seat's voter use the notary at an address, and waits until it votes under a key that this notary
@@ -34,7 +36,12 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 			return unlessSilent(err)
 		}
 		if link := voter.notary(); voter.calls(address) {
-			done = Notarized{seat, voter.Name, link.GetName(), address}
+			if done = (Notarized{seat, voter.Name, link.GetName(), address, cluster.standsForOthers(voter)}); len(done.WaitsFor) > 0 {
+				return nil
+			}
+			return checkNotarized(voter)
+		}
+		if link := voter.notary(); link.GetNextAddress() == address && link.GetProblem() == "" {
 			return checkNotarized(voter)
 		}
 		if err := o.checkNotary(ctx, cluster, voter, address); err != nil {
@@ -43,15 +50,22 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		if cluster.rules() > voter.Status.GetState().GetRules() {
 			return fmt.Errorf("%w: %s has yet to reach the upgrade in the log", ErrUnreachable, voter.Name)
 		}
-		// The voter gives up its key at once, and only these two can admit the next.
+		// The voter pauses as it takes its next key. If its notary is silent, it gives up the present one at once.
 		others := slices.DeleteFunc(slices.Clone(cluster.Voters), func(n Node) bool { return n.Seat == seat })
-		if err := syncs.check(others...); err != nil && !o.onlyMoved(ctx, voter, address) {
+		if err := syncs.check(others...); err != nil && !restartsOnItsMark(voter, others) && !o.onlyMoved(ctx, voter, address) {
 			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
-				"If two notaries are lost for good: tally resume --never-restored --notary SEAT=ADDRESS --notary SEAT=ADDRESS", ErrUnreachable, err)
+				"If the log stands, and all three voters run, name a new notary for each that is lost for good: tally resume --never-restored --notary SEAT=ADDRESS", ErrUnreachable, err)
 		}
 		return unlessSilent(o.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: address}))
 	})
 	return done, err
+}
+
+// restartsOnItsMark reports that the log stands for want of this voter's notary, and that all three go on by themselves once it has another (R17).
+func restartsOnItsMark(voter Node, others []Node) bool {
+	return voter.notary().GetProblem() != "" && voter.notary().GetMarked() &&
+		slices.ContainsFunc(others, func(n Node) bool { return !n.Status.GetVoter().GetProven() }) &&
+		!slices.ContainsFunc(others, func(n Node) bool { return !n.notary().GetVouches() || n.notary().GetProblem() != "" })
 }
 
 // onlyMoved reports whether the notary at an address is the one that a voter's key is bound to, and no longer answers where it was.
@@ -60,6 +74,23 @@ func (o *Operator) onlyMoved(ctx context.Context, voter Node, address string) bo
 	status, _ := o.Status(ctx, address) // One that does not answer has no id.
 	id := status.GetNotary().GetId()
 	return len(id) > 0 && slices.Equal(id, voter.notary().GetBoundTo()) && voter.notary().GetProblem() != ""
+}
+
+// standsForOthers returns the seats whose silent notaries keep the log standing, if a voter's own has taken up its record.
+// A voter has no key to show until it has met a peer.
+func (c *Cluster) standsForOthers(voter Node) (seats []string) {
+	link := voter.notary()
+	sound := link.GetVouches() || link.GetRequests() > 0 && len(voter.Status.GetVoter().GetKey()) == 0
+	able := c.countVoters(func(n Node) bool { return n.Status.GetVoter().GetProven() && n.notary().GetProblem() == "" })
+	if !sound || link.GetProblem() != "" || link.GetNextAddress() != "" || able >= 2 {
+		return nil
+	}
+	for _, other := range c.Voters {
+		if other.notary().GetProblem() != "" {
+			seats = append(seats, other.Seat)
+		}
+	}
+	return seats
 }
 
 // rules are the newest that any voter has in force.
@@ -103,6 +134,11 @@ func (o *Operator) checkNotary(ctx context.Context, cluster Cluster, voter Node,
 		return fmt.Errorf("%s at %s is no notary; make one with: tally credentials issue NAME --role notary --address HOST:PORT", status.GetName(), address)
 	}
 	taken := cluster.notaryAt(address, status.GetName())
+	for _, other := range cluster.Voters {
+		if other.notary().GetNextAddress() == address {
+			taken.NotaryOf = other.Name
+		}
+	}
 	if slices.ContainsFunc(cluster.Voters, func(n Node) bool { return n.Name == taken.NotaryOf && n.Seat != voter.Seat }) {
 		return fmt.Errorf("%s is the notary of %s already, and each voter needs its own", status.GetName(), taken.NotaryOf)
 	}

@@ -112,13 +112,7 @@ func TestNotariesThatMoveInAPowerCutNeedNoWord(t *testing.T) {
 	for i, n := range c.Notaries[:2] {
 		n.Address = c.PlanVoter("elsewhere-" + n.Name).Address
 		n.Start("--address", n.Address)
-		c.Await(func() error { // The first cannot end while the log stands.
-			out := c.Run("notary", "replace", c.Voters[i].Name, "--with", n.Address, "--timeout", "3s")
-			if c.Voters[i].Status().GetVoter().GetNotary().GetAddress() != n.Address {
-				return errors.New(out.Stderr)
-			}
-			return nil
-		})
+		c.MustRun(replaceNotary(c.Voters[i].Name, n)...)
 	}
 	mustSave(t, c, "pay Alice")
 }

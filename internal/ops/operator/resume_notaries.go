@@ -109,11 +109,11 @@ func (r *resumption) checkAttendanceAlone(ctx context.Context, cluster Cluster) 
 	return cmp.Or(r.checkUnheard(learners, disks), r.checkAttendance())
 }
 
-// checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must vouch for their disks.
+// checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must answer, and they or the marks must vouch for the disks.
 func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
 	var silent []string
 	for _, voter := range cluster.Voters {
-		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && (!link.GetVouches() || link.GetProblem() != "") {
+		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && (!link.GetVouches() && !link.GetMarked() || link.GetProblem() != "") {
 			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\nBring that notary back, or else seat %s",
 				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without)
 		}

@@ -20,6 +20,8 @@ type image struct {
 	unread   []consensus.Envelope
 
 	notary   *notaryHost
+	former   former
+	keeper   *notaryHost // of its record
 	record   notary.RecordID
 	recorded uint64 // the syncs that the notary had recorded then
 }
@@ -28,12 +30,16 @@ type image struct {
 const unreadFor = 3 * ms
 
 // mayTakeImage leaves out what notaries promise nothing of: a voter that has none, or whose notary has gone back.
-func (m *machine) mayTakeImage() bool { return m.notary != nil && !m.twin && !m.notaryWentBack }
+func (m *machine) mayTakeImage() bool {
+	return m.notary != nil && !m.awaitsFirstNotary() && !m.twin && !m.notaryWentBack
+}
 
 func (m *machine) takeImage() *image {
-	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, record: m.newestBinding().Record}
+	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former}
 	if m.notary != nil {
-		i.recorded = m.notary.Records[i.record].Digest.Syncs
+		binding := m.firstRequest().Binding
+		i.keeper, i.record = m.keeper(binding), binding.Record
+		i.recorded = i.keeper.Records[i.record].Digest.Syncs
 	}
 	if m.process != nil {
 		i.process = m.clone()
@@ -44,7 +50,7 @@ func (m *machine) takeImage() *image {
 
 func (p *process) clone() *process {
 	q := &process{
-		core: p.core, blocks: slices.Clone(p.blocks), places: slices.Clone(p.places), commits: slices.Clone(p.commits),
+		core: p.core, binding: p.binding, blocks: slices.Clone(p.blocks), places: slices.Clone(p.places), commits: slices.Clone(p.commits),
 		syncing: p.syncing, call: p.call, elsewhere: p.elsewhere,
 	}
 	unshare(reflect.ValueOf(&q.core).Elem(), map[any]reflect.Value{})
@@ -53,7 +59,7 @@ func (p *process) clone() *process {
 
 // outrun reports that the notary has recorded more than all the syncs that the image can have under way.
 func (i *image) outrun() bool {
-	return i.notary.Records[i.record].Digest.Syncs > i.recorded+notary.MaxFrom+1
+	return i.keeper.Records[i.record].Digest.Syncs > i.recorded+notary.MaxFrom+1
 }
 
 // revertTo puts a running machine back. Its connections outlast that only if reconnects is false.
@@ -63,6 +69,7 @@ func (m *machine) revertTo(i *image, reconnects bool) {
 	m.crash()
 	w.orphanSwaps(m)
 	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
+	m.former = i.former
 	m.reverted, m.whole, w.reverted = true, nil, true
 	m.harm()
 	if m == w.clocks.second { // as at a start, since no peer may have agreed with the image's clock

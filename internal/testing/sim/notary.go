@@ -50,40 +50,48 @@ func (n *notaryHost) decide(voter string, r notary.Request) notary.Answer {
 	return answer
 }
 
-func (m *machine) newestBinding() notary.Binding {
-	if len(m.disk.keys) == 0 {
-		return notary.Binding{}
+func (m *machine) ring() (ring rollback.Ring) {
+	for _, key := range m.disk.keys {
+		ring = append(ring, rollback.Key{Public: key, Binding: m.w.bindings[key]})
 	}
-	return m.w.bindings[m.disk.keys[len(m.disk.keys)-1]]
+	return ring
+}
+
+// firstRequest is what a start on this disk would ask first.
+func (m *machine) firstRequest() notary.Request {
+	blocks, records, _ := m.disk.read()
+	stamp := consensus.LastStamp(records)
+	return rollback.StartRequest(m.w.truth.genesis.ID(), m.ring().Records(stamp, m.w.truth.history(last(blocks).Size))[0], stamp)
 }
 
 // askNotary is a start's first call.
-func (m *machine) askNotary(stamp rollback.Stamp) (rollback.Notarised, notary.Verdict) {
-	binding := m.newestBinding()
-	switch {
-	case m.notary == nil:
-		return rollback.Notarised{}, 0
-	case binding == notary.Binding{}:
-		return rollback.Notarised{}, notary.Unknown
-	}
-	request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
-	verdict := m.notary.decide(m.identity, request).Verdict
-	if verdict == notary.Stale {
-		m.refused("starts refused by a notary", binding)
-	}
-	if verdict == notary.Unknown {
+func (m *machine) askNotary(stamp rollback.Stamp, found rollback.Standing, history *verify.History) (n rollback.Notarised, _ notary.Verdict, answered bool) {
+	for _, binding := range m.ring().Records(stamp, history) {
+		if binding == (notary.Binding{}) {
+			if m.notary == nil || found.Proven(history) {
+				return n, 0, true
+			}
+			continue
+		}
+		if !m.keeper(binding).up(m.w) {
+			return n, 0, false
+		}
+		request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
+		verdict := m.keeper(binding).decide(m.identity, request).Verdict
+		if verdict == notary.Stale {
+			m.refused("starts refused by a notary", binding)
+		}
+		if verdict != notary.Unknown {
+			return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, true
+		}
 		m.disk.left = m.disk.left.With(request)
 	}
-	return rollback.Notarised{Binding: binding, Digest: request.To}, verdict
+	return n, notary.Unknown, true
 }
 
 // askAboutLeft is a start's last call, and reports whether the start may go on.
-func (m *machine) askAboutLeft(history *verify.History) bool {
-	var kept []notary.Binding
-	for _, key := range rollback.KeysToKeep(m.disk.keys, history) {
-		kept = append(kept, m.w.bindings[key])
-	}
-	for _, request := range m.disk.left.Open(kept) {
+func (m *machine) askAboutLeft(history *verify.History, inUse notary.Binding) bool {
+	for _, request := range m.disk.left.Open(m.ring().Kept(history), inUse) {
 		if m.notary.decide(m.identity, request).Verdict == notary.Stale {
 			m.refused("starts refused by a record that was left", request.Binding)
 			return false
@@ -97,7 +105,7 @@ func (m *machine) introduction() notary.Introduction {
 	if m.notary == nil {
 		return notary.Introduction{}
 	}
-	return m.notary.Introduce(m.identity, m.w.truth.genesis.ID())
+	return m.keeper(m.firstRequest().Binding).Introduce(m.identity, m.w.truth.genesis.ID())
 }
 
 // harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.
@@ -119,8 +127,8 @@ func (m *machine) doomed() bool {
 	if m.notary == nil || !m.harmed {
 		return false
 	}
-	_, records, _ := m.disk.read()
-	answer, _, _ := m.notary.Decide(m.identity, rollback.StartRequest(m.w.truth.genesis.ID(), m.newestBinding(), consensus.LastStamp(records)))
+	request := m.firstRequest()
+	answer, _, _ := m.keeper(request.Binding).Decide(m.identity, request)
 	return answer.Verdict != notary.Recorded || m.w.now <= m.lateCallLands
 }
 
@@ -133,7 +141,7 @@ func (m *machine) openRecord() (binding notary.Binding) {
 
 // callNotary repeats the process's call until it has an answer. A request may arrive late, and after its process has ended.
 func (m *machine) callNotary() {
-	w, n, p, request := m.w, m.notary, m.process, m.call
+	w, n, p, request := m.w, m.keeper(m.call.Binding), m.process, m.call
 	pending := func() bool { return m.process == p && p.call == request }
 	trip := n.least + w.upTo(n.latency)
 	if !w.calm && w.oneIn(50) {
@@ -161,13 +169,14 @@ func (m *machine) callNotary() {
 }
 
 func (m *machine) takeAnswer(answer notary.Answer) {
+	binding := m.binding
 	m.call = nil
 	switch answer.Verdict {
 	case notary.Recorded:
 		m.step(m.core.Notarised)
 	case notary.Stale:
 		if m.crash(); m.w.oneIn(2) { // or it dies before it has recorded that
-			m.refused("running voters refused by a notary", m.newestBinding())
+			m.refused("running voters refused by a notary", binding)
 		}
 	case notary.Unknown:
 		m.w.note("new notaries met", m.identity)
@@ -191,6 +200,7 @@ func (w *world) slowNotary(m *machine) {
 func (w *world) emptyNotary(m *machine) {
 	if m.notary != nil {
 		w.note("notaries emptied", m.identity)
+		w.forget(m.notary)
 		w.fill(m.notary.ID[:])
 		clear(m.notary.Records)
 	}
@@ -208,21 +218,25 @@ func (w *world) misplaceNotary(m *machine) {
 	n.misplaced = true
 	w.after(w.upTo(200*ms), func() {
 		if n.misplaced = false; !w.calm {
+			w.forget(n)
 			n.State = state
 		}
 	})
 }
 
-// replaceNotary may also give a voter its first. The old one runs on, for any snapshot that still knows it.
+// replaceNotary has a voter give its notary up at once, as if that were silent. It may also give a voter its first. The old one runs on, for any snapshot that still knows it.
 func (w *world) replaceNotary(m *machine) {
 	if m.twin {
 		return
 	}
 	w.note("notaries replaced", m.identity)
 	if m.notary == nil {
-		m.crash()
+		w.changeNotary(m)
+		return
 	}
-	m.notary = w.newNotary()
+	w.forget(m.notary)
+	w.forget(m.former.notary)
+	m.notary, m.former = w.newNotary(), former{}
 }
 
 // restoreNotary later puts a notary back to what it holds now. Its voter's disk may go back with it, if that host is rebooted.
@@ -252,33 +266,46 @@ func (w *world) restoreNotary(m *machine) {
 // retireOldNotaries is the operator's part when it gives its word for a disk that has changed its notary.
 func (w *world) retireOldNotaries(m *machine, listed verify.PublicKey) {
 	for _, n := range w.notaries {
-		n.gone = n.gone || n != m.notary && n.ID == w.bindings[listed].Notary
+		n.gone = n.gone || n != m.notary && n != m.keeper(m.binding) && n.ID == w.bindings[listed].Notary
 	}
 }
 
 func (w *world) healNotaries() {
 	for _, m := range w.machines {
-		if m.notary != nil && m.notary.gone {
+		if m.notary != nil && (m.notary.gone || m.keeper(m.firstRequest().Binding).gone) {
 			w.replaceNotary(m)
 		}
 		if m.notary != nil {
 			m.notary.downUntil, m.notary.latency = 0, ms
 		}
+		if n := m.former.notary; n != nil {
+			n.downUntil, n.latency = 0, ms
+		}
 	}
 }
 
-// needsOperator is false while the voters must go on by themselves: all three are there, and are vouched for.
+// forget notes that a fault has taken a notary's records from its voter.
+func (w *world) forget(n *notaryHost) {
+	if n != nil {
+		w.forgotten = slices.AppendSeq(w.forgotten, maps.Keys(n.Records))
+	}
+}
+
+// needsOperator is false while the voters must go on by themselves: all three are there with notaries, and a fault has destroyed
+// the data of none that is not vouched for, or only the notary's of one that still has its mark.
 func (w *world) needsOperator() bool {
-	vouched := 0
+	var bereft []*machine
 	for _, seat := range w.newestMembers().Seats {
 		i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.identity == seat.Identity })
-		m := w.machines[i]
-		if m.off || m.notary == nil {
+		m, binding := w.machines[i], w.bindings[seat.Key]
+		if m.off || binding == (notary.Binding{}) {
 			return true
 		}
-		vouched += count(m.process == nil || m.vouched())
+		if m.process != nil && !m.vouched() && (m.harmed || slices.Contains(w.forgotten, binding.Record)) {
+			bereft = append(bereft, m)
+		}
 	}
-	return vouched < verify.Seats
+	return len(bereft) > 1 || len(bereft) == 1 && !bereft[0].core.Report().Marked
 }
 
 func (m *machine) vouched() bool {

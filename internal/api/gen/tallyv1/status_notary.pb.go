@@ -126,10 +126,14 @@ type NotaryLink struct {
 	RequestSeconds float64 `protobuf:"fixed64,6,opt,name=request_seconds,json=requestSeconds,proto3" json:"request_seconds,omitempty"`
 	// Another notary than the appointed one answers at the address.
 	Stranger bool `protobuf:"varint,7,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	// The id of the notary that the voter's newest key is bound to, or empty.
+	// The id of the notary whose record the voter uses, or empty.
 	BoundTo []byte `protobuf:"bytes,8,opt,name=bound_to,json=boundTo,proto3" json:"bound_to,omitempty"`
 	// The certificate that the notary last showed, or empty.
-	Certificate   []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The notary that the voter will use once the log lists its next key, or empty.
+	NextAddress string `protobuf:"bytes,10,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	// Whether the voter's continuity mark proves its disk for its listed key, whatever has become of that key's notary.
+	Marked        bool `protobuf:"varint,11,opt,name=marked,proto3" json:"marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +231,20 @@ func (x *NotaryLink) GetCertificate() []byte {
 	return nil
 }
 
+func (x *NotaryLink) GetNextAddress() string {
+	if x != nil {
+		return x.NextAddress
+	}
+	return ""
+}
+
+func (x *NotaryLink) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
+}
+
 var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_notary_proto_rawDesc = "" +
@@ -238,7 +256,7 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\x12!\n" +
 	"\fsync_seconds\x18\x04 \x01(\x01R\vsyncSeconds\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\x8c\x02\n" +
+	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\xc7\x02\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -249,7 +267,10 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\x0frequest_seconds\x18\x06 \x01(\x01R\x0erequestSeconds\x12\x1a\n" +
 	"\bstranger\x18\a \x01(\bR\bstranger\x12\x19\n" +
 	"\bbound_to\x18\b \x01(\fR\aboundTo\x12 \n" +
-	"\vcertificate\x18\t \x01(\fR\vcertificateB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\vcertificate\x18\t \x01(\fR\vcertificate\x12!\n" +
+	"\fnext_address\x18\n" +
+	" \x01(\tR\vnextAddress\x12\x16\n" +
+	"\x06marked\x18\v \x01(\bR\x06markedB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_notary_proto_rawDescOnce sync.Once

@@ -1,0 +1,131 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/wait"
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/notary"
+	"tally/internal/notary/appointment"
+	"tally/internal/notary/remote"
+)
+
+// notaries leads each of a voter's requests to the appointed notary, but for those of a record that it still uses at its former one.
+// Nobody changes one after it is made.
+type notaries struct {
+	node      *node
+	appointed *remote.Client
+	former    *remote.Client // or nil
+
+	whom *appointment.Identity
+	kept appointment.Former
+}
+
+// inUse is the notary that the voter's votes wait for.
+func (n *notaries) inUse() *remote.Client {
+	if n.former != nil && n.node.voter.Record().Record == n.kept.Record {
+		return n.former
+	}
+	return n.appointed
+}
+
+func (n *notaries) Call(ctx context.Context, r notary.Request) (notary.Answer, error) {
+	if r.Binding.Record == n.kept.Record {
+		return n.inUse().Call(ctx, r)
+	}
+	return n.appointed.Call(ctx, r)
+}
+
+func (n *notaries) Introduction() notary.Introduction { return n.inUse().Introduction() }
+
+func (n *notaries) close() {
+	if n.appointed.Close(); n.former != nil {
+		n.former.Close()
+	}
+}
+
+// keepChanging has the voter ask for a key under the appointed notary, for as long as it uses another or none.
+func (l *notaryLink) keepChanging(ctx context.Context) {
+	for failing := false; wait.Sleep(ctx, notaryEvery); {
+		n, record := l.notaries.Load(), l.node.voter.Record()
+		if n == nil || record.Record != n.kept.Record && record != (notary.Binding{}) {
+			continue
+		}
+		err := l.node.voter.ChangeNotary(ctx, record, n.appointed)
+		if err != nil && !failing && ctx.Err() == nil {
+			l.node.Logger.Warn("this voter has no key under its next notary yet, and votes as before", "cause", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.AppointNotaryRequest) error {
+	address := request.GetAddress()
+	if err := config.CheckNotary(address, c.Settings.Address); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	if !c.notary.allowed() {
+		return connect.NewError(connect.CodeFailedPrecondition, "the cluster still runs under the previous release's rules; give the notaries to tally upgrade finish")
+	}
+	next := c.notary.greet(ctx, address)
+	if next.Problem != nil {
+		return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since this voter cannot reach that notary: %v", next.Problem)
+	}
+	var former appointment.Former
+	if !request.GetForPermit() {
+		var err error
+		if former, err = c.notary.planChange(ctx, next); err != nil {
+			return connect.Errorf(connect.CodeUnavailable, "nothing was changed, since %v", err)
+		}
+	}
+	c.Logger.Info("asked to use another notary", "by", pki.IdentityFrom(ctx).Name, "address", address)
+	err := c.notary.change(func() error {
+		if err := c.notary.book.KeepFormer(former); err != nil {
+			return err
+		}
+		return c.notary.book.Appoint(address, next.Name, time.Now())
+	})
+	if err == nil {
+		c.notary.told.Store(true)
+	}
+	return refusal(ctx, err)
+}
+
+// planChange returns the notary that the voter keeps until the log lists its next key. If that one does not answer there is none,
+// and the operator's word has the voter give its key up.
+func (l *notaryLink) planChange(ctx context.Context, next remote.Status) (none appointment.Former, _ error) {
+	voter := l.node.voter
+	n, record := l.notaries.Load(), voter.Record()
+	if record == (notary.Binding{}) && voter.Status().Notary.Marked {
+		return none, nil
+	}
+	if n != nil && voter.HoldsListedKey() {
+		present := l.greet(ctx, n.inUse().Status().Address)
+		if present.Address != next.Address && present.Problem == nil && present.Notary == record.Notary {
+			if taking := n.appointed.Status().Address; taking != present.Address && taking != next.Address && l.greet(ctx, taking).Serves {
+				return none, fmt.Errorf("this voter is still taking the notary at %s", taking)
+			}
+			return appointment.Former{Address: present.Address, Name: present.Name, Record: record.Record}, nil
+		}
+	}
+	if ctx.Err() != nil || next.Notary == record.Notary { // A notary that has only moved costs no key.
+		return none, ctx.Err()
+	}
+	return none, voter.MayGiveUpKey()
+}
+
+// greet finds out who answers at an address now.
+func (l *notaryLink) greet(ctx context.Context, address string) remote.Status {
+	trial := remote.NewClient(l.node.transport, address, l.node.Genesis.ID(), nil)
+	defer trial.Close()
+	err := trial.Probe(ctx)
+	status := trial.Status()
+	status.Problem = err
+	return status
+}

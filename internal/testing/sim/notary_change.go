@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"slices"
+
+	"tally/internal/consensus"
+	"tally/internal/consensus/rollback"
+	"tally/internal/notary"
+	"tally/verify"
+)
+
+// former is the notary that a voter goes on calling, for one record, after another is appointed.
+type former struct {
+	notary  *notaryHost
+	binding notary.Binding
+}
+
+// keeper is the notary that gets the requests for a record.
+func (m *machine) keeper(binding notary.Binding) *notaryHost {
+	if m.former.notary != nil && m.former.binding == binding {
+		return m.former.notary
+	}
+	return m.notary
+}
+
+// awaitsFirstNotary reports that a voter may still vote under a key from before it had one.
+func (m *machine) awaitsFirstNotary() bool {
+	if m.process != nil {
+		return m.binding == notary.Binding{}
+	}
+	return m.mark != nil && slices.Contains(m.ring(), rollback.Key{Public: m.mark.Key})
+}
+
+// changeNotary is tally notary replace beside a notary that answers, or for a voter that has none. It takes no turn, and waits for no peer.
+func (w *world) changeNotary(m *machine) {
+	if m.twin || !m.running() || m.keeper(m.binding) != m.notary {
+		return
+	}
+	w.note("notaries changed", m.identity)
+	m.former, m.notary = former{m.notary, m.binding}, w.newNotary()
+	next := m.notary
+	w.every(10*ms, func() bool {
+		if m.running() && m.notary == next && m.binding == m.former.binding {
+			m.askForNextKey()
+		}
+		return !w.calm || m.notary == next && (m.process == nil || m.binding == m.former.binding)
+	})
+}
+
+// askForNextKey takes the first two steps of a change of notary.
+func (m *machine) askForNextKey() {
+	w := m.w
+	if m.binding == (notary.Binding{}) && !m.core.Disk().Proven { // It has no key to keep.
+		m.crash()
+		return
+	}
+	if !m.core.MayRekey() || !m.notary.up(w) {
+		return
+	}
+	key := m.pendingKey()
+	untouched := notary.Request{Cluster: w.truth.genesis.ID(), Binding: key.Binding}
+	if key.Public == (verify.PublicKey{}) || key.Binding != m.binding && m.notary.decide(m.identity, untouched).Verdict == notary.Unknown {
+		key = m.makeKey(m.openRecord())
+	}
+	if !w.calm && w.oneIn(10) {
+		w.note("crashes before the next key is asked for", m.identity)
+		m.crash()
+		return
+	}
+	m.step(func(consensus.Clock) { must(0, m.core.AskKey(key)) })
+}
+
+func (m *machine) pendingKey() rollback.Key {
+	key := m.core.PendingKey()
+	return rollback.Key{Public: key, Binding: m.w.bindings[key]}
+}
+
+func (m *machine) makeKey(binding notary.Binding) rollback.Key {
+	key := m.w.truth.newKey()
+	m.w.bindings[key] = binding
+	m.disk.keys, m.whole = append(slices.Clip(m.disk.keys), key), append(m.whole, key)
+	return rollback.Key{Public: key, Binding: binding}
+}
+
+// takeNextNotary is the third step. While faults last, a crash may take the listing from the disk again.
+func (m *machine) takeNextNotary() {
+	m.later(0, func() {
+		m.w.note("next notaries taken", m.identity)
+		if m.apply(); m.w.calm || !m.w.oneIn(4) {
+			m.disk.synced = len(m.disk.writes)
+		}
+		m.crash()
+	})
+}
