@@ -6,8 +6,8 @@
 
 **Cause.** It asked its peers for a later notary only while the one in its settings was silent.
 
-**Fix.** It asks them once before it opens any record. If no peer answers then, it can still be readmitted twice.
+**Fix.** It asks them before it opens any record. If it lacks its listed key, it waits until one has answered.
 
-**Test.** `TestAWipedVoterOpensNoRecordAtItsReplacedNotary` in `internal/ops/operator`.
+**Test.** `TestAWipedVoterOpensNoRecordAtItsReplacedNotary` and `TestAWipedVoterThatReachesNoPeerOpensNoRecord` in `internal/ops/operator`.
 
 **Cost.** A voter that needs a new record starts up to 2 s later while a peer's host drops packets.

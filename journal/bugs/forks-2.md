@@ -11,3 +11,5 @@
 **Test.** `TestARestoredRegionBesideAVoterThatIsNotVouchedForWaits` in `internal/testing/sim`.
 
 **Cost.** Some power cuts that cost data take `tally resume`: see [sheriffs-2](sheriffs-2.md).
+
+At first that held for a power cut amid a planned change of notary too, where nothing is lost. The fix of [drills-4](drills-4.md) ended that, and no test's operator resumes there. `TestAFaultBeforeTheNextKeyIsListedNeedsNoResume` shows it.

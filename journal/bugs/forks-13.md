@@ -1,0 +1,16 @@
+# forks-13: one lost notary and another voter's reboot needed a resume
+
+**Found by** the checker, at seed 3105969180, and by a model tester of forks and notaries. It is also inventory-11, 50 and 64.
+
+**How it showed.** The log stopped, and `tally notary replace` refused. The checker's operator had been taught to resume there.
+
+**Cause.** The command demanded two voting peers, and an unattended start demanded a notary's word for each disk.
+
+**Fix.** A voter whose notary is gone still has its mark, which shows that its disk has not gone back. One such voter may be the third of an unattended start, beside two that are vouched for. It signs nothing there. The command goes ahead in just that case.
+Its status says so by an empty request for a swap, which the fifth release passes over. Having it claim to be vouched for was tried first, and two such voters then bore each other out.
+The checker's operator now resumes only if the lost notary's own voter was rebooted too.
+
+**Test.** `TestALostNotaryAndAnotherVotersPowerCut` in `internal/ops/operator`, and `TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark` in `internal/testing/sim`.
+
+**Cost.** A mark goes back with a memory snapshot. So the log can fork if that voter went back to one, its notary is lost, a second voter was restored with its notary, the third was away, and no witness objects.
+Every disk, mark and notary is then in a state that this bug's own faults give too, so no rule that goes on here can tell the two apart.
