@@ -63,6 +63,10 @@ func (l *notaryLink) connect() *notaries {
 		if r.Opens() && !l.told.Load() && (!l.asked.Load() || !l.node.voter.HoldsListedKey()) {
 			return voter.ErrAwaitsPeer
 		}
+		// A newcomer may have taken its notary over from the seat's last holder, and with no listed key it has nothing to lose to a stranger.
+		if _, founder := l.node.Genesis.Membership.SeatOf(l.node.name); i.Taken && !founder {
+			i.Taken = l.node.voter.HoldsListedKey()
+		}
 		return n.whom.Vet(name, i, r)
 	})
 	if n.kept != (appointment.Former{}) {

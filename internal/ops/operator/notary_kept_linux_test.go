@@ -145,3 +145,25 @@ func TestASeatIsLeftOutBesideAResetNotaryWhoseVoterHasItsMark(t *testing.T) {
 	mustSave(t, c, "pay Bob")
 	each(c.Voters[:2], func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 }
+
+func TestANewcomerFindsTheNotaryThatItTakesOver(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	notary, b2 := c.Notaries[1], c.AddNode("b2", pki.Voter)
+	notary.Kill()
+	putBack := testcluster.RawCopy(t, notary.DataDir)
+	notary.Start()
+	b2.Start("--notary", notary.Address)
+	c.MustRun("replace", "b", "--with", b2.Address)
+	c.Voters[1].Kill()
+	c.MustRun("status", "--wait")
+
+	b2.Kill()
+	b2.Wipe()
+	notary.Kill()
+	putBack()
+	notary.Start()
+	b2.Start()
+	c.MustRun("status", "--wait")
+	mustUse(t, b2, notary)
+}
