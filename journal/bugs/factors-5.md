@@ -6,10 +6,9 @@
 
 **Cause.** An ignored cell was joined only if it could be an amount of this file.
 
-**Fix.** It may also be negative, or have two decimal places.
+**Fix.** It may also be negative, or have two decimal places. A memo, a reference or ignored text is joined too (`doubtCommas`), and the row is refused if it then pays otherwise.
+A comma straight between a word and a number still ends its cell: `Smith,1200,417` is how most files look.
 
-**Still open.** Text with an unquoted comma is not joined. A control total catches it.
+**Test.** `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` and `TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment` fail without the fix.
 
-**Test.** `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` fails without the fix.
-
-**Cost.** None.
+**Cost.** A comma-separated row needs a total or quotes if only numbers follow two cells of text, or text that ends in a number.

@@ -6,10 +6,11 @@
 
 **Cause.** The reader joined only cells of the column `amount`, and only with all decimal places.
 
-**Fix.** `doubtNumbers` also joins ignored cells, and an account before a memo. A total settles the doubt only if the two readings differ in their amounts.
+**Fix.** `doubtCommas` also joins ignored cells, and an account before a memo. A total settles the doubt only if the two readings differ in their amounts.
 
-**Still open.** An account that is typed with a comma before any other column is not doubted. `100,101,5000,417` would otherwise be refused, as perhaps from account `100,101`, and so would most files with short accounts and numeric references.
+An account before any other column cannot be judged from the file: `100,101,5000,417` may be from account `100,101`, and so may most rows with short accounts.
+So the sender asks whether that account is open, and refuses the row if it is.
 
-**Test.** `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` fails on e0dc65d7. `TestAnAccountThatItsCommaHasSplitIsNeverPaid` is the expected failure.
+**Test.** `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` and `TestAnAccountThatItsCommaHasSplitIsNeverPaid` fail without the fixes.
 
-**Cost.** None.
+**Cost.** One query for each such account.

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -190,7 +191,9 @@ func (w *world) Query(_ context.Context, query []byte, _ client.Freshness) (clie
 		w.t.Errorf("no node takes a query of %d bytes", len(query))
 	}
 	data, err := w.ledger.Query(machine.Caller{Name: user}, query)
-	if err != nil {
+	if errors.Is(err, machine.ErrNotFound) {
+		err = client.ErrNotFound
+	} else if err != nil {
 		err = fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}
 	w.read += len(data)

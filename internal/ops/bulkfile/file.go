@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
@@ -62,6 +63,8 @@ type File struct {
 	// Lines lie end to end in large blocks. As slices of their own they took twice the memory.
 	blocks [][]byte
 	spans  []span
+
+	splits []SplitAccount
 }
 
 type span struct{ row, block, data, memo, end uint32 }
@@ -96,6 +99,9 @@ func (f *File) Legs() (ledger.Legs, error) {
 			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference or memo of its own", f.Name, l.Row)
 		}
 	}
+	if len(f.splits) > 0 {
+		return nil, fmt.Errorf("%s %w", f.Name, f.splits[0].Doubt())
+	}
 	return legs, nil
 }
 
@@ -112,7 +118,7 @@ func Load(path string, format Format) (*File, error) {
 // Read reads a whole file. Its errors begin with the name.
 func Read(name string, text io.Reader, format Format) (*File, error) {
 	limited := &io.LimitedReader{R: text, N: maxBytes + 1}
-	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}}
+	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}, split: map[splitKey]bool{}}
 	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10), format)
 	switch {
 	case limited.N == 0:
@@ -152,6 +158,7 @@ type builder struct {
 	*File
 	control
 	references map[[16]byte]uint32 // the row of each, by its hash
+	split      map[splitKey]bool
 }
 
 func (b *builder) read(in *bufio.Reader, format Format) (err error) {
@@ -175,7 +182,9 @@ func (b *builder) read(in *bufio.Reader, format Format) (err error) {
 	case b.Len() == 0:
 		return errors.New("holds no command")
 	}
-	return b.settle(format)
+	err = b.settle(format)
+	b.splits = slices.DeleteFunc(b.splits, func(s SplitAccount) bool { return s.inTotal && b.checked })
+	return err
 }
 
 // lineError is nil if err is.

@@ -65,6 +65,7 @@ type row struct {
 	fields      *tallyv1.LedgerCommand
 	command     checked // unless it is a leg
 	doubt       doubt
+	splits      []SplitAccount
 	err         error
 }
 
@@ -107,7 +108,7 @@ func (d *decoder) decodeRow(r *row) (err error) {
 	if d.layout.rowType != "leg" {
 		r.command = check(r.fields)
 	}
-	r.doubt = d.doubtNumbers(r)
+	r.doubt = d.doubtCommas(r)
 	return nil
 }
 

@@ -78,9 +78,13 @@ func (c *control) settle(format Format) error {
 		}
 	}
 	if c.doubt != nil && !c.checked {
-		return fmt.Errorf("%w, or give the sum of the amounts with --total", c.doubt)
+		return orTotal(c.doubt)
 	}
 	return nil
+}
+
+func orTotal(doubt error) error {
+	return fmt.Errorf("%w, or give the sum of the amounts with --total", doubt)
 }
 
 var totalLabel = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)

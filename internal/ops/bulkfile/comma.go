@@ -1,0 +1,196 @@
+package bulkfile
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tally/ledger"
+)
+
+// A comma without quotes splits its cell, and moves the later ones to the right. If the row left out its last cells, it still fits the header.
+// This file reads a row again with neighbouring cells joined. If that gives another payment, only its author knows which is right.
+
+// doubtCommas looks for a cell that its own commas have split, as in 100,102,1,200 or 100,102,Smith, John,40,1200.
+func (d *decoder) doubtCommas(r *row) (found doubt) {
+	if d.separator != "," || d.columns[len(r.cells)-1] == "amount" && r.fields.GetTransfer() != nil { // With a cell less it would have no amount.
+		return found
+	}
+	for at := d.firstMovable(r.cells); at < len(r.cells); at++ {
+		for end := at + 2; end <= min(len(r.cells), at+maxPieces) && d.mayGoOn(r, at, end-1); end++ {
+			other, differs := d.joinCells(r, at, end)
+			switch column := d.columns[at]; {
+			case !differs:
+			case isAccount(column) && d.columns[at+1] != "memo": // Short accounts stand beside other numbers in every row.
+				account, _ := Format{DecimalMark: "."}.whole(other.cell, 64)
+				r.splits = append(r.splits, SplitAccount{Account: account, row: r.number, column: column, first: r.cells[at], joinedCell: other})
+			default:
+				if found = (doubt{twoReadings(column, r.cells[at], other.cell), other.inTotal}); !found.inTotal {
+					return found
+				}
+			}
+		}
+	}
+	return found
+}
+
+// maxPieces bounds the cells that are joined into one.
+const maxPieces = 16
+
+func twoReadings(column, first, joined string) error {
+	return fmt.Errorf("its %s could be %.64s or %.128s, since a comma also ends a cell; put it in quotes", strings.Replace(column, ignored, "ignored cell", 1), first, joined)
+}
+
+// firstMovable is past a date such as 2027-01-05, which shows by its place that nothing before it has moved.
+func (t *table) firstMovable(cells []string) int {
+	if date := t.cell(cells, "date"); date == "" || isDigits(date) {
+		return 0
+	}
+	return slices.Index(t.columns, "date") + 1
+}
+
+// mayGoOn says that the cell which starts in one column could take in a later one too. Text could, unless a number
+// follows a word with no space between them, as in Smith,1200. Nobody writes that, and most files have it.
+func (t *table) mayGoOn(r *row, at, next int) bool {
+	before, after := r.cells[next-1], r.cells[next]
+	switch column := t.columns[at]; {
+	case before == "" || after == "":
+		return false
+	case !isText(column):
+		return (isAccount(column) || slices.Contains(amountColumns, column)) && !notDigit(rune(after[0]))
+	}
+	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isSpaced(next-1, next+1)
+}
+
+func isText(column string) bool {
+	return column == ignored || column == "memo" || strings.HasSuffix(column, "reference")
+}
+
+func isNumber(cell string) bool {
+	return !strings.ContainsFunc(cell, unicode.IsLetter) && strings.ContainsFunc(cell, unicode.IsDigit)
+}
+
+type joinedCell struct {
+	cell    string
+	inTotal bool // the row has another amount with it
+}
+
+// joinCells says whether a row is another command once some cells are one.
+func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs bool) {
+	column, format := d.columns[at], d.Format
+	joined.cell = strings.Join(r.cells[at:end], ",")
+	asText := isText(column) && (!isNumber(joined.cell) || column != ignored || r.isSpaced(at, end))
+	if !asText {
+		mark := d.decimalMarkOf(joined.cell, column)
+		if mark == "" || r.isSpaced(at, end) {
+			return joined, false
+		} else if column == "amount" {
+			format.DecimalMark = mark
+		}
+	}
+	cells := slices.Concat(r.cells[:at+1], r.cells[end:])
+	if !d.paysOtherwise(r, cells, at, end) || bytes.ContainsRune(r.between(at, end), '"') {
+		return joined, false
+	}
+	cells[at] = joined.cell
+	amount, _ := d.amount(d.cell(r.cells, "amount")) // A row with none adds nothing to the sum.
+	otherAmount, _ := format.amount(d.cell(cells, "amount"))
+	joined.inTotal = amount != otherAmount
+	return joined, true
+}
+
+// paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
+// another reference alone counts only for an ignored number, or a remark with a space after its comma in a row that lacks those elsewhere.
+func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
+	column := d.columns[at]
+	telling := isRemark(column) && r.isSpaced(at, end) && bytes.Count(r.text, []byte(", ")) < len(r.cells)-1
+	telling = telling || column == ignored && isNumber(r.cells[at]+r.cells[at+1]) && !r.isSpaced(at, end)
+	if isText(column) && !telling && !slices.ContainsFunc(d.columns[at+1:len(r.cells)], isNumeric) {
+		return false
+	}
+	fields, err := d.command(cells)
+	if err != nil {
+		return false
+	}
+	other := check(fields)
+	if other.err != nil || !isText(column) {
+		return other.err == nil
+	}
+	own := check(r.fields)
+	return own.err == nil && (ledger.ContentsOf(other.plain) != ledger.ContentsOf(own.plain) || telling && other.reference != own.reference)
+}
+
+func isNumeric(column string) bool {
+	return isAccount(column) || slices.Contains(amountColumns, column) || slices.Contains([]string{"hold", "count", "first", "last"}, column)
+}
+
+func isAccount(column string) bool { return column == "from" || column == "to" || column == "account" }
+
+// decimalMarkOf gives the mark under which a text with commas is a number for its column, or none.
+func (f Format) decimalMarkOf(text, column string) string {
+	if column == ignored { // It may hold hours, or a deduction.
+		text, f.Decimals = strings.TrimPrefix(text, "-"), new(max(f.decimals(), 2))
+	}
+	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
+		return "."
+	}
+	found := Format{DecimalMark: ","}.readings(withoutCurrency(text))
+	if f.DecimalMark == "." || found == nil || len(found[0].fraction) > f.decimals() || isAccount(column) {
+		return ""
+	}
+	return ","
+}
+
+// between gives a row's text from the start of one cell to the first byte of the last before to. Cells on two lines have a quote between them.
+func (r *row) between(from, to int) []byte {
+	reader := newCSVReader(bytes.NewReader(r.text), ',')
+	_, _ = reader.Read() // It has been read before.
+	line, start := reader.FieldPos(from)
+	lastLine, lastStart := reader.FieldPos(to - 1)
+	if line != lastLine {
+		return []byte(`"`)
+	}
+	return bytes.Split(r.text, []byte("\n"))[line-1][start-1 : lastStart]
+}
+
+// isSpaced says that a comma between some cells has a space beside it.
+func (r *row) isSpaced(from, to int) bool {
+	has := func(text []byte) bool {
+		return bytes.Contains(text, []byte(", ")) || bytes.Contains(text, []byte(" ,"))
+	}
+	return has(r.text) && has(r.between(from, to))
+}
+
+// SplitAccount is one that a row names if it was typed with commas, as 101,500. The row is plain only if no such account is open.
+type SplitAccount struct {
+	Account uint64
+
+	row           int
+	column, first string
+	joinedCell
+}
+
+// Doubt says why the row is refused if the account is open.
+func (s SplitAccount) Doubt() error {
+	err := lineError(s.row, twoReadings(s.column, s.first, s.cell))
+	if s.inTotal {
+		return orTotal(err)
+	}
+	return err
+}
+
+// SplitAccounts gives those that no control total has ruled out, in the order of their first rows.
+func (f *File) SplitAccounts() []SplitAccount { return f.splits }
+
+type splitKey struct {
+	account uint64
+	inTotal bool
+}
+
+func (b *builder) addSplit(s SplitAccount) {
+	if key := (splitKey{s.Account, s.inTotal}); !b.split[key] {
+		b.split[key], b.splits = true, append(b.splits, s)
+	}
+}
