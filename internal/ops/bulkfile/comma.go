@@ -61,7 +61,7 @@ func (t *table) mayGoOn(r *row, at, next int) bool {
 	case !isText(column):
 		return (isAccount(column) || slices.Contains(amountColumns, column)) && !notDigit(rune(after[0]))
 	}
-	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isSpaced(next-1, next+1)
+	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isProse(next-1, next+1)
 }
 
 func isText(column string) bool {
@@ -81,7 +81,7 @@ type joinedCell struct {
 func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs bool) {
 	column, format := d.columns[at], d.Format
 	joined.cell = strings.Join(r.cells[at:end], ",")
-	asText := isText(column) && (!isNumber(joined.cell) || column != ignored || r.isSpaced(at, end))
+	asText := isText(column) && (!isNumber(joined.cell) || column != ignored || r.isProse(at, end))
 	if !asText {
 		mark := d.decimalMarkOf(joined.cell, column)
 		if mark == "" || r.isSpaced(at, end) {
@@ -102,10 +102,10 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 }
 
 // paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
-// another reference alone counts only for an ignored number, or a remark with a space after its comma in a row that lacks those elsewhere.
+// another reference alone counts only for an ignored number, or a remark that is prose.
 func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
 	column := d.columns[at]
-	telling := isRemark(column) && r.isSpaced(at, end) && bytes.Count(r.text, []byte(", ")) < len(r.cells)-1
+	telling := isRemark(column) && r.isProse(at, end)
 	telling = telling || column == ignored && isNumber(r.cells[at]+r.cells[at+1]) && !r.isSpaced(at, end)
 	if isText(column) && !telling && !slices.ContainsFunc(d.columns[at+1:len(r.cells)], isNumeric) {
 		return false
@@ -161,6 +161,12 @@ func (r *row) isSpaced(from, to int) bool {
 		return bytes.Contains(text, []byte(", ")) || bytes.Contains(text, []byte(" ,"))
 	}
 	return has(r.text) && has(r.between(from, to))
+}
+
+// isProse says that a space follows a comma between some cells, in a row that does not have one after every comma.
+func (r *row) isProse(from, to int) bool {
+	spaces := bytes.Count(r.text, []byte(", "))
+	return spaces > 0 && spaces < bytes.Count(bytes.TrimRight(r.text, ", \n"), []byte(",")) && bytes.Contains(r.between(from, to), []byte(", "))
 }
 
 // SplitAccount is one that a row names if it was typed with commas, as 101,500. The row is plain only if no such account is open.
