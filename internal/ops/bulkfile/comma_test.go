@@ -17,7 +17,7 @@ func TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment(t *testing.T) {
 		"from,to,amount,memo,reference\n100,101,1200,rent, January\n":                 "its memo could be",
 
 		hours + "100,101,\"Smith, John\",40,1200\n100,101,Smith,40,1200,rent\n100,101,Smith,40,1200,\n100,101,Smith,40,1200,4170\n": "4 lines",
-		memo + "100,101,rent,1200,417\n100,101,flat 2,1200,INV-1\n100,101,\"flat 2\",1200,418\n100, 101, rent, 1200, 419\n":                 "4 lines",
+		memo + "100,101,rent,1200,417\n100,101,flat 2,1200,INV-1\n100,101,\"flat 2\",1200,418\n100, 101, rent, 1200, 419\n":         "4 lines",
 		"from,to,amount,memo,reference\n100,101,1200,rent,INV-1\n100, 101, 1200, rent, INV-2\n100,101,1200,flat 2,417\n":            "3 lines",
 		"from,to,amount,reference,memo\n100,101,1200,INV-1, rent\n":                                                                 "1 lines",
 		"type,account,memo,owner\nopen,5,savings,alice\n":                                                                           "1 lines",
