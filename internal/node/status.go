@@ -58,7 +58,11 @@ func (n *node) notReady() string {
 		reason = waitingFor(n.voter.Status(), n.store.Whole())
 	}
 	s := n.replica.Status()
-	return cmp.Or(s.Halted, reason, s.NotReady)
+	reason = cmp.Or(s.Halted, reason, s.NotReady)
+	if reason == "" && n.keeper.Unbacked() && (n.keeper.KeepsArchive() || n.replica.View().Facts.ArchivePlace() != "") {
+		return "it votes, but has yet to find the entries before its log in the archive, so the other voters may hold their last copies"
+	}
+	return reason
 }
 
 func memberships(history *verify.History) []*tallyv1.Membership {

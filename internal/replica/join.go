@@ -76,7 +76,7 @@ func (r *Replica) join(ctx context.Context, got *snapshot.Fetched, source string
 }
 
 // joinBeforeLoss is for a log that ends inside a pack which the archive has lost. Voters keep only the roots of whole packs, so nobody
-// can prove the rest. Once the operator has given that pack up, the whole packs before it must do: a fork inside it would go unseen.
+// can prove the rest. Once the operator has given that pack up, the whole packs before it must do, if a voter rules out a fork inside it.
 func (r *Replica) joinBeforeLoss(ctx context.Context, own prefix, view *View, got *snapshot.Fetched) error {
 	later := got.Proof.Certificate
 	if conflict, found := verify.Contradiction(view.Certificate, later); found && view.Certificate.Size > 0 {
@@ -216,7 +216,8 @@ func (r *Replica) forgetUnjoined() {
 func (r *Replica) reportUnjoined(own prefix, err error) {
 	r.cfg.Alarms.Raise(alarmUnjoined, fmt.Sprintf("nothing from a snapshot is served until it is proved to continue this node's first %d entries: %v", own.size, err),
 		"Check that this node can reach the voters, that they run this release, and that they can read the archive. "+
-			"If the archive has lost the pack in which those entries end, put it back, or give it up with tally archive give-up. The node then goes on by itself. "+
+			"If the archive has lost the pack in which those entries end, put it back, or give it up with tally archive give-up. "+
+			"If the voters had no notaries then, add --never-restored, unless one went back to a snapshot of its memory. The node then goes on by itself. "+
 			"Should this alarm outlast that, move the data folder elsewhere, keep it, reboot the host so that the node forgets what it served, and start it on an empty one.")
 }
 

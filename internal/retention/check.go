@@ -109,7 +109,9 @@ func (k *Keeper) reseal() error {
 	if _, certified := k.log.Last(); !k.options.Voter || !certified || size == 0 || size > k.log.Size() {
 		return nil
 	}
-	return k.current.Reseal(k.ctx, archiveSource{Store: k.log, keeper: k}, size)
+	source := archiveSource{Store: k.log, keeper: k}
+	_ = k.current.ResealInTurn(k.ctx, source, k.nextCheck, size, k.gaps) // Its proof may lead through lost packs, and only an audit needs it.
+	return k.current.Reseal(k.ctx, source, size)
 }
 
 // check checks the group of an index, with what this node has saved again of its gaps.

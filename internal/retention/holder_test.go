@@ -86,9 +86,11 @@ func TestAGiveUpReleasesNoPartOfAPack(t *testing.T) {
 	testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, 4*pack))
 	wantVerdict(t, s, 4*pack, Keep, "8192")
 	s.SetFloor(s.Size())
-	if err := retainAll(s); s.First() != 2*pack+7 {
+	if err := retainAll(s); s.First() != 4*pack {
 		t.Fatalf("%+v; %v", s.Status(), err)
 	}
+	wantVerdict(t, s, 4*pack, Keep, "8192")
+	h.checkServed(t, s, 2*pack+7, 3*pack-1)
 }
 
 func TestAGiveUpReleasesNoWholePack(t *testing.T) {

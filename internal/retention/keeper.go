@@ -24,6 +24,7 @@ type Keeper struct {
 	log     *store.Store
 	options store.Options
 	host    string
+	voter   string // its name, or "" on a learner
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -63,6 +64,7 @@ type Keeper struct {
 	watch      gapWatch
 	aloneUntil time.Time
 	helpUntil  time.Time
+	unbackedAt time.Time
 	heeded     uint64 // a give-up that was logged before this index has had its help
 
 	// And of deleting:
@@ -217,6 +219,9 @@ func (k *Keeper) SetAgreed(index uint64) {
 		old = k.agreed.Load()
 	}
 }
+
+// Savable is how far the archive can get with no more log: to the end of the last pack whose results are agreed.
+func (k *Keeper) Savable() uint64 { return max(k.archivedSize(), packStart(k.agreed.Load())) }
 
 // Unarchived is what Skippable gives in a node with no archive.
 const Unarchived = math.MaxUint64

@@ -32,14 +32,17 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	}
 	unique := CheckUnique(k.ctx, k.log, first, end, FromArchive(use.Archive))
 	if e.Unique = unique != nil; e.wouldDelete(Bytes) {
-		e.Archive, err = k.examine(use, first, end)
+		e.Archive, end, err = k.examineAlike(use, first, end)
 	}
-	if Decide(e) != Delete {
-		if err = cmp.Or(unique, err); e.Archive == GivenUp {
-			err = fmt.Errorf("%w of entries between index %d and %d, which were given up: %v", errOnlyCopy, first, end, err.Error())
+	verdict := Decide(e)
+	if verdict == Keep {
+		k.surplus = listing{time.Now(), cmp.Or(unique, err)}
+		return false, k.surplus.err
+	} else if verdict == SetAside {
+		if err := k.log.ExtractBefore(end); err != nil {
+			k.surplus = listing{time.Now(), fmt.Errorf("%w of the entries from index %d up to %d, and cannot set them aside: %v", errOnlyCopy, first, end, err.Error())}
+			return false, k.surplus.err
 		}
-		k.surplus = listing{time.Now(), err}
-		return false, err
 	}
 	k.surplus = listing{at: time.Now()}
 	if use.Keep {
@@ -50,6 +53,22 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	}
 	err = k.log.Prune(end)
 	return err == nil && end < limit, err
+}
+
+// examineAlike is examine, but ends early so that no pack which was given up shares a verdict with one that was not.
+func (k *Keeper) examineAlike(use Use, from, to uint64) (_ Match, end uint64, _ error) {
+	match, err := k.examine(use, from, to)
+	if match != GivenUp {
+		return match, to, err
+	}
+	given, listErr := use.Archive.GivenUpTo(k.ctx, from)
+	if listErr != nil {
+		return Unseen, to, listErr
+	} else if given > 0 {
+		return match, min(to, given), err
+	}
+	match, err = k.examine(use, from, packEnd(from+1))
+	return match, packEnd(from + 1), err
 }
 
 // examine compares some entries with the archive.

@@ -62,7 +62,7 @@ type Verdict uint8
 const (
 	// Keep leaves them where they are, since they may be the last copy.
 	Keep Verdict = iota
-	// SetAside lets them leave the log, but not the disk. Others hold those indexes, perhaps with another history.
+	// SetAside lets them leave the log, but not the disk. Others hold those indexes, perhaps with another history, or they were given up.
 	SetAside
 	// Delete lets them go.
 	Delete
@@ -75,6 +75,8 @@ func Decide(e Evidence) Verdict {
 		return Keep
 	case e.Purpose == Automatic && (e.Doubted || e.Kind == Damaged):
 		return Keep // Whatever went wrong may spread, and nobody is watching.
+	case e.Purpose == Automatic && e.Archive == GivenUp:
+		return SetAside // The archive will never have them, so they would hold up every later prune.
 	case !e.archived() && (e.Purpose == Automatic || e.Voters < EnoughVoters):
 		return Keep
 	case e.Kind == Damaged:

@@ -45,6 +45,8 @@ func TestEveryInputOfTheRule(t *testing.T) {
 			want = SetAside
 		} else if elsewhere {
 			want = Delete
+		} else if e == (Evidence{Archive: GivenUp, Voters: e.Voters}) {
+			want = SetAside
 		}
 		if count++; Decide(e) != want {
 			t.Errorf("%+v: the verdict is %d, want %d", e, Decide(e), want)

@@ -78,6 +78,9 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 		k.round.count(began, k.archivedSize(), k.checkErr)
 		more = more || k.rechecks()
 	}
+	if k.identified {
+		k.checkBacked(use)
+	}
 	// What a check has met stands until the next, or an alarm would come and go with the steps.
 	if err, k.resting = errors.Join(err, k.checkErr), nil; !more && k.archived.Load() >= saved {
 		k.resting = err

@@ -90,10 +90,11 @@ func TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp(t *testing.T) {
 			}
 			testkit.Must(t, o.Archive.GiveUp(t.Context(), 3*pack, 5*pack))
 			s.reportArchive(retainAWhile(s), 0)
-			if alarms := o.Alarms.List(); s.First() > 3*pack || len(alarms) != 1 || !strings.Contains(alarms[0].Detail, "only copy") {
+			if alarms := o.Alarms.List(); s.First() != 4*pack || len(alarms) != 1 || !strings.Contains(alarms[0].Detail, "set-aside/1") {
 				t.Fatalf("%+v; %v", s.Status(), alarms)
 			}
-			wantVerdict(t, s, 5*pack, Keep, "12288")
+			wantVerdict(t, s, 4*pack, Keep, "12288")
+			h.checkServed(t, s, 3*pack, 4*pack-1)
 		})
 	}
 }

@@ -6,8 +6,10 @@
 
 **Cause.** With no change of keys, all that could show the fork went with the pack.
 
-**Fix.** None; it is open. Comparing the node's last certificate with each handover at the rejoin added nothing, since the feed does that. Only refusing every such rejoin would be safe, and each node would then need an operator after a give-up.
+**Fix.** A voter vouches for such a rejoin only if the cluster had notaries at the node's size, which rule that fork out, or if the give-up came with `--never-restored`. Otherwise the node serves nothing, under `snapshot_unjoined`.
 
-**Test.** `TestALearnerSeesAForkOfResumedMemoryInsideThePackThatIsGivenUp` in `internal/storage/roots` is expected to fail. `TestALearnerSeesAForkOfRestoredVotersInsideThePackThatIsGivenUp` passes.
+Seeing the fork itself would take a hash for each certificate, kept for ever. Comparing the node's last certificate with each handover added nothing, since the feed does that.
 
-**Cost.** None.
+**Test.** `TestALearnerServesNoForkOfResumedMemoryInsideThePackThatIsGivenUp` in `internal/storage/roots`.
+
+**Cost.** In a cluster with no notaries, a give-up needs one more flag if a node ends in its range. A voter of an earlier release vouches as before.

@@ -8,6 +8,8 @@
 
 **Fix.** The log waits at most 10 s for each step of pruning, and then takes the room. A first try, which waited only for snapshots in whole packs, still stood still just past the pack's end.
 
-**Test.** `TestTheLogDoesNotWaitForGoodForRetentionThatStandsStill` fails without the fix.
+That left a pause of 10 s before each prune. Now the log waits only for a snapshot whose pack is whole and agreed, and that no loan holds back.
 
-**Cost.** On a nearly full disk the log can pause for 10 s before each prune. With an archive that takes longer for one step, strain-5 can come back.
+**Test.** `TestTheLogDoesNotWaitForGoodForRetentionThatStandsStill` and `TestTheLogDoesNotWaitForAPruneThatNeedsMoreLog` fail without the fixes.
+
+**Cost.** On a nearly full disk the log waits while a prune is under way. With an archive that takes over 10 s for one step, strain-5 can come back.

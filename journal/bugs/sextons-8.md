@@ -6,10 +6,8 @@
 
 **Cause.** Checks looked only at packs.
 
-**Fix.** Each check of a voter asks for the newest seal, and writes it again.
+**Fix.** Each check of a voter asks for the newest seal, and for one other in turn, and writes again what is damaged. An earlier seal that is gone is written again only before a gap, since elsewhere a later one proves the same packs.
 
-**What is left.** Earlier seals, and a damaged one, are not saved again.
+**Test.** `TestAVoterSavesVanishedSealsAgain` and `TestAVoterSavesEveryDamagedSealAgain` in `internal/retention`.
 
-**Test.** `TestAVoterSavesVanishedSealsAgain` in `internal/retention`.
-
-**Cost.** One request for each check.
+**Cost.** Three requests for each check.

@@ -47,6 +47,7 @@ found it from two hosts. So this is for a folder that only one host uses, and fo
 func (a *app) archiveGiveUpCommand() *cobra.Command {
 	var genesisFile string
 	var from, to uint64
+	var neverRestored bool
 	command := &cobra.Command{
 		Use:   "give-up LOCATION --from INDEX --to INDEX",
 		Short: "Say that some archived entries are lost for good",
@@ -64,7 +65,11 @@ a node that still holds some of those entries saves them again before it drops t
 			if err != nil {
 				return err
 			}
-			if err := opened.GiveUp(command.Context(), from, to); err != nil {
+			giveUp := opened.GiveUp
+			if neverRestored {
+				giveUp = opened.GiveUpUnforked
+			}
+			if err := giveUp(command.Context(), from, to); err != nil {
 				return err
 			}
 			return a.print(map[string]any{"archive": args[0], "from": from, "to": to}, func(w io.Writer) {
@@ -75,6 +80,8 @@ a node that still holds some of those entries saves them again before it drops t
 	command.Flags().StringVar(&genesisFile, "genesis", "", "the genesis `file` (default that of the connection settings)")
 	command.Flags().Uint64Var(&from, "from", 0, "the first `index` that is lost, a multiple of 4096")
 	command.Flags().Uint64Var(&to, "to", 0, "the `index` after the last that is lost, a multiple of 4096")
+	command.Flags().BoolVar(&neverRestored, "never-restored", false,
+		"your word that no voter went back to a snapshot of its memory. Without notaries, a node whose log ends in the range needs it to rejoin")
 	_ = command.MarkFlagRequired("from")
 	_ = command.MarkFlagRequired("to")
 	return command

@@ -13,6 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/node/config"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -292,4 +293,24 @@ func TestAFullNodeAdoptsAStateAcrossAnEntryWhoseAttachmentIsLost(t *testing.T) {
 	d.MustRun("state", "adopt", "--config", full.Dir, "--from", a.Address)
 	full.Start()
 	d.mustKeep(payment, index, 76, full)
+}
+
+func TestARebuildOfTheIndexPassesADamagedAttachmentThatWasGivenUp(t *testing.T) {
+	t.Parallel()
+	d, full, index := spoilALostAttachmentsEntry(t, 3)
+	d.Await(func() error {
+		if logtest.Must(filepath.Glob(filepath.Join(full.DataDir, "log", "*.withheld"))) == nil {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	full.Stop()
+	for _, name := range []string{"index", "checkpoint.1", "checkpoint.2"} { // Those have all the index of so short a log.
+		testkit.Must(t, os.RemoveAll(filepath.Join(full.DataDir, name)))
+	}
+	log := logtest.Must(store.Open(store.Options{Dir: full.DataDir, Genesis: d.Genesis}))
+	defer log.Close()
+	if _, err := log.Record(index); err != nil || log.Damaged() {
+		t.Errorf("the log has %d entries, and entry %d gives: %v", log.Size(), index, err)
+	}
 }

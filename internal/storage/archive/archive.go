@@ -12,8 +12,12 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"path"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -92,6 +96,7 @@ type Archive struct {
 	elsewhere atomic.Pointer[roots.Source]          // see UseRoots
 	kept      *lru.Cache[roots.Subtree, keptAnswer] // what that has answered
 
+	partless  *lru.Cache[uint64, time.Time] // until when a pack that has lost its head counts as having lost parts too
 	claim     claim
 	synced    atomic.Bool
 	fetches   singleflight.Group // of heads
@@ -132,7 +137,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{objects: objects, history: history, origin: history.Eras()[0].Cluster}
-	var errs [8]error
+	var errs [9]error
 	a.summaries, errs[0] = lru.New[uint64, summary](cachedSummaries)
 	a.tables, errs[1] = lru.New[uint64, *table](cachedTables)
 	a.proved, errs[2] = lru.New[subtree, verify.Hash](cachedProved)
@@ -141,6 +146,7 @@ func New(objects bucket.Bucket, genesis verify.Genesis) (*Archive, error) {
 	a.turns, errs[5] = lru.New[[3]uint64, int](checkedRanges)
 	a.foundGone, errs[6] = lru.New[uint64, struct{}](countedPacks)
 	a.kept, errs[7] = lru.New[roots.Subtree, keptAnswer](cachedSummaries)
+	a.partless, errs[8] = lru.New[uint64, time.Time](cachedSummaries)
 	return a, errors.Join(errs[:]...)
 }
 
@@ -159,5 +165,24 @@ func (a *Archive) partName(pack uint64, digest verify.Hash) string {
 }
 
 func damaged(name string, cause error) error {
-	return fmt.Errorf("archive object %s is %w: %w", name, ErrDamaged, cause)
+	return falseError{fmt.Errorf("archive object %s is %w: %w", name, ErrDamaged, cause), name}
+}
+
+// falseError is ErrDamaged or ErrConflict, with the object in which it was met.
+type falseError struct {
+	error
+	object string
+}
+
+func (e falseError) Unwrap() error { return e.error }
+
+// FalsePack reports whether an error is for a false answer, and of which pack.
+func FalsePack(err error) (pack uint64, _ bool) {
+	e, ok := errors.AsType[falseError](err)
+	digits, _, ofPack := strings.Cut(path.Base(e.object), ".")
+	index, _ := strconv.ParseUint(digits, 10, 64) // This package has made the name.
+	if !ofPack && index > 0 {                     // A seal is named after its last pack's end.
+		index--
+	}
+	return index / PackSize, ok
 }

@@ -66,6 +66,11 @@ func (a *Archive) fromKept(ctx context.Context, s roots.Subtree) (node, error) {
 		return node{}, roots.ErrUnknown
 	}
 	run, err := (*source)(ctx, s, 1)
+	if err != nil && ctx.Err() == nil {
+		if summed, unbuilt := a.fromParts(ctx, s); unbuilt == nil {
+			run, err = []node{summed}, nil
+		}
+	}
 	if err == nil {
 		a.kept.Add(s, keptAnswer{node: run[0]})
 		return run[0], nil

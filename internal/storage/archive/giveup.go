@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // ranges are runs of packs, each from its first up to its end.
@@ -28,9 +29,27 @@ func (r ranges) without(from, to uint64) (packs []uint64) {
 func (a *Archive) givenUpFolder() string { return a.origin.String() + "/given-up" }
 
 // GiveUp records an operator's word that the entries from one index up to another are lost for good, so that their
-// absence no longer stops saving and pruning. It deletes nothing, and only a thin node, which cannot save its copy, drops that because of it.
+// absence no longer stops saving and pruning. It deletes nothing.
 // The word is kept in the archive and not in the log, since full disks may have stopped the log.
 func (a *Archive) GiveUp(ctx context.Context, from, to uint64) error {
+	return a.giveUp(ctx, from, to, "")
+}
+
+// neverRestored ends the name of a give-up that comes with the operator's word that no voter went back to a snapshot of its memory.
+const neverRestored = ".never-restored"
+
+// GiveUpUnforked is GiveUp with that word. Nothing else can show any more that the log did not fork among those entries.
+func (a *Archive) GiveUpUnforked(ctx context.Context, from, to uint64) error {
+	return a.giveUp(ctx, from, to, neverRestored)
+}
+
+// Unforked reports whether GiveUpUnforked has named the pack of an index.
+func (a *Archive) Unforked(ctx context.Context, index uint64) (bool, error) {
+	given, err := a.givenUpWith(ctx, neverRestored)
+	return given.holds(index / PackSize), err
+}
+
+func (a *Archive) giveUp(ctx context.Context, from, to uint64, suffix string) error {
 	if from >= to || from%PackSize != 0 || to%PackSize != 0 {
 		return fmt.Errorf("%d up to %d is not a range of whole packs: both must be multiples of %d, the first less than the second", from, to, PackSize)
 	}
@@ -45,14 +64,16 @@ func (a *Archive) GiveUp(ctx context.Context, from, to uint64) error {
 	if slices.Contains(given, [2]uint64{from / PackSize, to / PackSize}) { // Each word counts, since it ends the watch on what was saved again.
 		name += "." + rand.Text()
 	}
-	return a.ensure(ctx, name, []byte("given up\n"), nil)
+	return a.ensure(ctx, name+suffix, []byte("given up\n"), nil)
 }
 
-func (a *Archive) givenUp(ctx context.Context) (given ranges, _ error) {
+func (a *Archive) givenUp(ctx context.Context) (ranges, error) { return a.givenUpWith(ctx, "") }
+
+func (a *Archive) givenUpWith(ctx context.Context, suffix string) (given ranges, _ error) {
 	names, err := a.objects.List(ctx, a.givenUpFolder())
 	for _, name := range names {
 		var from, to uint64
-		if _, err := fmt.Sscanf(name, "%d-%d", &from, &to); err == nil {
+		if _, err := fmt.Sscanf(name, "%d-%d", &from, &to); err == nil && strings.HasSuffix(name, suffix) {
 			given = append(given, [2]uint64{from / PackSize, to / PackSize})
 		}
 	}

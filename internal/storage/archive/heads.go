@@ -38,7 +38,7 @@ func (a *Archive) fetchHead(ctx context.Context, pack uint64) (key string, fetch
 	return strconv.FormatUint(pack, 10), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), headTimeout)
 		defer cancel()
-		t, err := a.readHead(ctx, pack)
+		t, err := a.readTable(ctx, pack)
 		if err == nil {
 			a.tables.Add(pack, t)
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
+	"slices"
+	"strconv"
 
 	"tally/internal/base/wire"
 	"tally/internal/storage/archive/bucket"
@@ -121,13 +124,54 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 	return a.ensure(ctx, name, s.encode(), nil)
 }
 
-// Reseal seals the packs before a size again, which were saved before, if no seal covers them any more.
+// Reseal seals the packs before a size again, which were saved before, if their seal is damaged or none covers them any more.
 func (a *Archive) Reseal(ctx context.Context, source Source, size uint64) error {
-	if there, err := a.exists(ctx, a.name("seals", size)); there || err != nil {
+	if err := a.checkSealSum(ctx, size); !unusable(err) {
 		return err
-	} else if newest, err := a.Newest(ctx); err == nil && newest.Anchor.Size() >= size {
-		return nil
+	} else if errors.Is(err, ErrMissing) {
+		if newest, err := a.Newest(ctx); err == nil && newest.Anchor.Size() >= size {
+			return nil
+		}
 	}
+	return a.sealAgain(ctx, source, size)
+}
+
+// ResealInTurn looks at one seal before a size, in the group of an index, and writes it again if it is damaged. A later seal covers
+// the same packs, so one that is gone matters only before a gap, across which no later one may prove anything.
+func (a *Archive) ResealInTurn(ctx context.Context, source Source, index, size uint64, gaps []Gap) error {
+	names, err := a.objects.List(ctx, path.Dir(a.name("seals", index)))
+	var sizes []uint64
+	for _, name := range names {
+		if sealed, stray := strconv.ParseUint(name, 10, 64); stray == nil && sealed%PackSize == 0 {
+			sizes = append(sizes, sealed)
+		}
+	}
+	for _, gap := range gaps {
+		sizes = append(sizes, gap.First)
+	}
+	if sizes = slices.DeleteFunc(sizes, func(sealed uint64) bool { return sealed == 0 || sealed >= size }); err != nil || len(sizes) == 0 {
+		return err
+	}
+	turn := a.packInTurn(sizes)
+	if err := a.checkSealSum(ctx, turn); !unusable(err) {
+		return err
+	}
+	return a.sealAgain(ctx, source, turn)
+}
+
+// checkSealSum finds damage, and leaves what is well formed but false, or of a later release, as evidence.
+func (a *Archive) checkSealSum(ctx context.Context, size uint64) error {
+	name := a.name("seals", size)
+	raw, err := a.objects.Get(ctx, name, 0, maxSealSize)
+	if err != nil {
+		return err
+	} else if err := openSection(raw).Err(); err != nil {
+		return damaged(name, err)
+	}
+	return nil
+}
+
+func (a *Archive) sealAgain(ctx context.Context, source Source, size uint64) error {
 	anchor, err := source.Anchor(size)
 	if err != nil {
 		return err

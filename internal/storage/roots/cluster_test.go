@@ -20,9 +20,9 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-func startArchiving(t *testing.T) (c *testcluster.Cluster, place string) {
+func startArchiving(t *testing.T, notaries bool) (c *testcluster.Cluster, place string) {
 	place = t.TempDir()
-	c = testcluster.Start(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c = testcluster.Start(t, testcluster.Options{Learners: 1, Notaries: notaries, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", place)
 	return c, place
 }
@@ -56,7 +56,7 @@ func awaitServed(c *testcluster.Cluster, n *testcluster.Node, index uint64) {
 
 func TestTwoLostPacksInARowHideNoOther(t *testing.T) {
 	t.Parallel()
-	c, place := startArchiving(t)
+	c, place := startArchiving(t, false)
 	a, b, third, learner := c.Voters[0], c.Voters[1], c.Voters[2], c.Learners[0]
 	c.Prune(5*archive.PackSize, a, b, third, learner)
 
@@ -116,12 +116,21 @@ func strand(t *testing.T, c *testcluster.Cluster, place string, n *testcluster.N
 
 func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
 	t.Parallel()
-	c, place := startArchiving(t)
+	t.Run("with notaries", func(t *testing.T) { rejoinAfterAGiveUp(t, true) })
+	t.Run("on the operator's word", func(t *testing.T) { rejoinAfterAGiveUp(t, false) })
+}
+
+func rejoinAfterAGiveUp(t *testing.T, notaries bool) {
+	t.Parallel()
+	c, place := startArchiving(t, notaries)
 	learner := c.Learners[0]
 	lost := strand(t, c, place, learner, c.Voters...)
 	learner.Start("--retain", "256MiB")
 	learner.AwaitOwnAlarm("snapshot_unjoined") // The pack may yet be put back, and then all of its log can be compared.
 	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
+	if !notaries {
+		c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost), "--never-restored")
+	}
 	learner.AwaitReady()
 	learner.AwaitCleared("snapshot_unjoined")
 	for _, n := range append(c.Voters, learner) { // Only the learner had this one.
@@ -132,7 +141,7 @@ func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
 // A voter takes the snapshot first, so it must compare the log that it has set aside. So must a learner that is killed just after it rejoins.
 func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
 	t.Parallel()
-	c, place := startArchiving(t)
+	c, place := startArchiving(t, true)
 	voter := c.Voters[2]
 	lost := strand(t, c, place, voter, c.Voters[:2]...)
 	for range 2 {
@@ -149,7 +158,7 @@ func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
 
 // forkInsideALostPack puts the voters back to copies while the learner is stopped, and gives up the pack in which their logs part.
 func forkInsideALostPack(t *testing.T, takeCopy func(*testcluster.Node) (putBack func()), goOn func(*testcluster.Cluster)) (*testcluster.Cluster, *testcluster.Node) {
-	c, place := startArchiving(t)
+	c, place := startArchiving(t, false)
 	learner, putBack := c.Learners[0], map[string]func(){}
 	restart := func(meanwhile func(*testcluster.Node)) {
 		for _, n := range c.Voters {

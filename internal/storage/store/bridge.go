@@ -12,7 +12,7 @@ import (
 	"tally/verify"
 )
 
-// A mended file gets its entries back, but not the block records from which the index is rebuilt.
+// A mended file gets its entries back, but not the block records from which the index is rebuilt. Nor does one get back an attachment that was given up.
 // So a second copy of their part of the index lies beside it, which carries a replay over the file.
 const (
 	bridgeSuffix  = ".bridge"
@@ -186,7 +186,7 @@ func (r *recovery) cross(in *reader, v *view, b *bridge) error {
 		if err != nil {
 			return err
 		}
-		if e, err := verify.ParseEntry(raw); err != nil || e.Leaf() != b.leaves[i] {
+		if e, err := verify.ParseEntry(raw); (err != nil || e.Leaf() != b.leaves[i]) && r.store.thinOf(b.slots[i].bytes.at, b.leaves[i]) == nil {
 			return fmt.Errorf("entry %d is %w", b.first+i, ErrDamaged)
 		}
 		x.add(b.slots[i], b.leaves[i])

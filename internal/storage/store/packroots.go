@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"tally/internal/base/wait"
@@ -23,7 +24,12 @@ const (
 // whatever moves or replaces a log takes them along, in earlier releases too.
 const RootsDir = indexDir
 
-func (s *Store) rootFiles() roots.Files { return roots.Files{FS: s.options.FS, Dir: s.path(RootsDir)} }
+// RootFiles are those of a data folder or a backup.
+func RootFiles(fsys disk.FS, dir string) roots.Files {
+	return roots.Files{FS: fsys, Dir: filepath.Join(dir, RootsDir)}
+}
+
+func (s *Store) rootFiles() roots.Files { return RootFiles(s.options.FS, s.options.Dir) }
 
 // UseVoters tells the store how to ask the other voters for the roots of packs.
 func (s *Store) UseVoters(voters func() []roots.Source) { s.voters.Store(&voters) }
@@ -79,12 +85,17 @@ func (s *Store) rootsInLog(v *view, of roots.Subtree) (n roots.Node, err error) 
 	return n, nil
 }
 
-// findRoots is a [roots.Source] of what this store or any voter holds.
+// findRoots is a [roots.Source] of what this store, any voter or a skipped log holds.
 func (s *Store) findRoots(ctx context.Context, first roots.Subtree, count int) ([]roots.Node, error) {
 	run, err := s.PackRoots(ctx, first, count)
 	if voters := s.otherVoters(); err != nil && len(voters) > 0 {
-		return wait.Hedge(ctx, len(voters), nextVoterAfter, func(err error) bool { return err == nil },
+		run, err = wait.Hedge(ctx, len(voters), nextVoterAfter, func(err error) bool { return err == nil },
 			func(ctx context.Context, i int) ([]roots.Node, error) { return voters[i](ctx, first, count) })
+	}
+	if err != nil {
+		if kept, unknown := s.skippedRoots(first, count); unknown == nil {
+			return kept, nil
+		}
 	}
 	return run, err
 }

@@ -231,6 +231,7 @@ func (m *repairer) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 	defer cancel()
 	var copies []verify.Entry
 	var from uint64
+	var bridged Position
 	var good []piece // Adjacent entries are one piece, and one sync covers them all.
 	flush := func() error { return m.patch(m.store.log, good...) }
 	for _, index := range damaged {
@@ -245,7 +246,11 @@ func (m *repairer) fetchInto(fetch Fetch, t *tile, damaged []uint64) error {
 		entry := &t.slots[index%tileWidth]
 		raw, ok := entry.match(m.withOwnAttachment(copies[index-from], entry.bytes), t.leaf(index%tileWidth))
 		if e := copies[index-from]; !ok && m.store.options.Genesis.Lost().Has(index) && e.Check() == nil && e.Leaf() == t.leaf(index%tileWidth) {
-			if err := m.keepThin(entry.bytes.at, e); err != nil {
+			var err error
+			if file := m.store.log.segmentEnd(entry.bytes.at); file != bridged {
+				bridged, err = file, m.bridgeThin(entry.bytes.at)
+			}
+			if err = errors.Join(err, m.keepThin(entry.bytes.at, e)); err != nil {
 				return errors.Join(err, flush())
 			}
 			continue

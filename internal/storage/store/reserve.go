@@ -15,8 +15,7 @@ const (
 	reserveSlack = 8 << 20
 	// reserveStep is the most log between two looks.
 	reserveStep = 1 << 20
-	// reservePatience is how long the log waits for one step of pruning. Retention may itself be waiting for more log:
-	// to finish a pack, or to agree on its results.
+	// reservePatience is how long the log waits for one step of pruning. The archive may be down.
 	reservePatience = 10 * time.Second
 )
 
@@ -26,19 +25,19 @@ type reserve struct {
 	holding atomic.Bool // the log is waiting
 
 	mu       sync.Mutex
-	snapshot uint64        // bytes
-	newest   func() uint64 // the index of the last one
+	snapshot uint64 // bytes
+	freeable func() uint64
 	lookAt   Position
 	first    uint64    // where the log started when the last wait began
 	began    time.Time // that wait
 }
 
-// KeepRoomFor has Ready keep room for a snapshot of so many bytes. newest gives the index of the last one.
-func (s *Store) KeepRoomFor(snapshot int64, newest func() uint64) {
+// KeepRoomFor has Ready keep room for a snapshot of so many bytes. freeable gives the index up to which retention can prune with no more log.
+func (s *Store) KeepRoomFor(snapshot int64, freeable func() uint64) {
 	r := &s.reserve
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.snapshot, r.newest, r.lookAt = uint64(snapshot), newest, 0
+	r.snapshot, r.freeable, r.lookAt = uint64(snapshot), freeable, 0
 }
 
 // patient says whether the log may wait on for retention to move its start.
@@ -56,13 +55,13 @@ func (s *Store) checkReserve() error {
 	r, p := &s.reserve, s.log.progress()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.newest == nil || p.end < r.lookAt {
+	if r.freeable == nil || p.end < r.lookAt {
 		return nil
 	}
 	space, err := s.options.FS.Space(s.options.Dir)
 	// One snapshot may lie half written while the next is due. On a tiny disk the slack would be most of it.
 	if need := 2*r.snapshot + min(reserveSlack, space.Total/16); err == nil && space.Free < need+uint64(p.end-p.written) {
-		if to, err := s.Surplus(r.newest()); err == nil && to > s.First() && r.patient(s.First()) {
+		if to, err := s.Surplus(r.freeable()); err == nil && to > s.First() && r.patient(s.First()) {
 			r.holding.Store(true)
 			return errReserved
 		}

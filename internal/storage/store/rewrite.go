@@ -19,6 +19,11 @@ func (s *Store) Install(a Anchor, handovers []verify.Handover) error {
 	if _, err := s.PrepareInstall(); err != nil {
 		return err
 	}
+	s.backing.mu.Lock()
+	defer s.backing.mu.Unlock()
+	if err := s.forgetBacking(); err != nil {
+		return err
+	}
 	data := appendHandovers(appendAnchor(nil, a), handovers)
 	err := s.change(func(next *view) error {
 		s.log.appendRecord(kindInstall, data)

@@ -138,6 +138,8 @@ type openFolder struct {
 	reserve reserve
 
 	archive        atomic.Pointer[oldEntries]
+	backing        backing
+	falsePacks     falsePacks
 	voters         atomic.Pointer[func() []roots.Source]
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
@@ -179,7 +181,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	s := &Store{caller: context.Background()}
 	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.idle = make(idleReaders, maxIdleReaders)
-	s.repairs = newRepairer(s)
+	s.repairs, s.falsePacks.found = newRepairer(s), make(chan struct{}, 1)
 	s.UseArchive(o.Archive, o.Retain > 0)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.fetching, s.stopFetching = context.WithCancel(s.ctx)
@@ -191,6 +193,8 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 		s.cancel()
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
+	s.recallFalsePacks()
+	s.recallBacking()
 	if !o.ReadOnly && !o.Manual {
 		s.startUpkeep()
 	}

@@ -41,6 +41,14 @@ func (m *repairer) keepThin(at Position, e verify.Entry) error {
 	return disk.WriteFile(log.fs, log.withheldName(at), e.Thin().Append(kept.Bytes()))
 }
 
+// bridgeThin lets a rebuild of the index pass the record at a position, whose checksum will never hold again.
+func (m *repairer) bridgeThin(at Position) error {
+	if err := m.store.checkpoint(); err != nil && !errors.Is(err, ErrFull) {
+		return err
+	}
+	return m.writeBridge(at - at%m.store.log.length)
+}
+
 // readRow is reader.entries with a thin entry in the place of each that has lost such an attachment.
 // It appends the entries before the first failure to buffer.
 func (s *Store) readRow(r *reader, buffer []byte, w row, how rigour) ([]byte, error) {
@@ -56,7 +64,7 @@ func (s *Store) readRow(r *reader, buffer []byte, w row, how rigour) ([]byte, er
 	for i := range w.slots {
 		raw := make([]byte, w.slots[i].bytes.length)
 		if _, err := r.entries(raw, w.slice(i, i+1), how); err != nil {
-			if raw = s.thinOf(w, i); raw == nil {
+			if raw = s.thinOf(w.slots[i].bytes.at, w.tile.leaf((w.first+uint64(i))%tileWidth)); raw == nil {
 				return buffer, err
 			}
 		}
@@ -75,11 +83,11 @@ func (s *Store) hasGivenUpAny(w row) bool {
 	return false
 }
 
-// thinOf gives nil unless a thin entry is kept for a slot.
-func (s *Store) thinOf(w row, i int) []byte {
-	kept, _ := s.log.withheldAt(w.slots[i].bytes.at) // The caller reports the damage.
+// thinOf gives nil unless a thin entry is kept for a position.
+func (s *Store) thinOf(at Position, leaf verify.Hash) []byte {
+	kept, _ := s.log.withheldAt(at) // The caller reports the damage.
 	for j := range kept.Len() {
-		if kept.Leaf(j) == w.tile.leaf((w.first+uint64(i))%tileWidth) {
+		if kept.Leaf(j) == leaf {
 			return kept.Slice(j, j+1).Bytes()
 		}
 	}

@@ -148,10 +148,11 @@ func TestAnArchiveThatGivesAFalseAnswer(t *testing.T) {
 		t.Errorf("a forged entry was served: %s", out.Stdout)
 	}
 	a.AwaitOwnAlarm("archive_damaged")
-	damage(t, archive, func(data []byte) []byte { return []byte(strings.ReplaceAll(string(data), "900 euros", "100 euros")) })
 	a.Stop()
 	a.Start("--archive", archive, "--retain", "1MiB")
 	a.AwaitReady()
+	a.AwaitOwnAlarm("archive_damaged")
+	damage(t, archive, func(data []byte) []byte { return []byte(strings.ReplaceAll(string(data), "900 euros", "100 euros")) })
 	c.MustRun("entry", fmt.Sprint(paid.Index), "--node", a.Address)
 	a.AwaitCleared("archive_damaged")
 }

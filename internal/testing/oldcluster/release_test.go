@@ -51,7 +51,7 @@ func TestAWipedVoterIsNotBackWhileTheArchiveIsLost(t *testing.T) {
 	a.Wipe()
 	for range 2 { // A restart changes nothing.
 		a.Start(c.retaining...)
-		a.AwaitReady()
+		c.awaitUnbacked(t, a)
 		c.mustKeep(t, b)
 		a.Stop()
 	}
@@ -84,7 +84,7 @@ func TestNoCopiedFolderLetsTheNextDiskGoWhileTheArchiveIsAway(t *testing.T) {
 			}
 			from.Start(c.retaining...)
 			a.Start(c.retaining...)
-			a.AwaitReady()
+			c.awaitUnbacked(t, a)
 			c.mustKeep(t, holder)
 			putBack()
 			c.MustRun("status", "--wait", "--timeout", "60s")

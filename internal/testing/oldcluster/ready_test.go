@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package oldcluster_test
 
 import (
@@ -11,7 +9,6 @@ import (
 	"testing"
 
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/knownbugs"
 )
 
 func TestAVoterOnAnotherVotersPrunedFolderIsNotReadyWhileTheArchiveIsAway(t *testing.T) {
@@ -25,9 +22,14 @@ func TestAVoterOnAnotherVotersPrunedFolderIsNotReadyWhileTheArchiveIsAway(t *tes
 	testkit.Must(t, errors.Join(os.Rename(a.DataDir, was), os.CopyFS(a.DataDir, os.DirFS(b.DataDir)), os.RemoveAll(keys), os.Rename(filepath.Join(was, "keys"), keys)))
 	b.Start(c.retaining...)
 	a.Start(c.retaining...)
+	c.awaitUnbacked(t, a)
+}
+
+// awaitUnbacked waits until a voter votes, and demands that it is not ready.
+func (c *old) awaitUnbacked(t *testing.T, a *testcluster.Node) {
 	c.Await(func() error {
 		if why := a.Status().GetNotReady(); why == "" {
-			knownbugs.Show(t, "it counts as back, on another voter's log")
+			t.Error("it counts as back, though it has not seen the archive")
 		} else if !strings.Contains(why, "last copies") {
 			return fmt.Errorf("it says %q", why)
 		}

@@ -1,0 +1,13 @@
+# coopers-4: after a give-up, some nodes never pruned again
+
+**Found by** a model tester, on real processes. The fix of review-2 brought it, and no release has it.
+
+**How it showed.** A thin learner, and a voter whose log started inside the lost pack, stood under `archive_failing` for good.
+
+**Cause.** They had the last copy of part of a pack. The archive takes only whole ones, and a log is pruned in order.
+
+**Fix.** The rule now says to set such entries aside. The node copies just them into a small log in `set-aside/`, and prunes on. It serves them from there, as [inventory-37](inventory-37.md) describes. Setting the log's own files aside would have freed no room.
+
+**Test.** `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart` and `TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp` in `internal/retention`.
+
+**Cost.** The copy needs room. Those entries are no longer found by id, and the node raises `archive_incomplete` until the folder is moved.
