@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
 )
 
 func TestAVoterOnAnotherVotersPrunedFolderIsNotReadyWhileTheArchiveIsAway(t *testing.T) {
