@@ -60,7 +60,7 @@ func (n *node) notReady() string {
 	s := n.replica.Status()
 	reason = cmp.Or(s.Halted, reason, s.NotReady)
 	if reason == "" && n.keeper.Unbacked() && (n.keeper.KeepsArchive() || n.replica.View().Facts.ArchivePlace() != "") {
-		return "it votes, but has yet to find the entries before its log in the archive, so the other voters may hold their last copies"
+		return "it votes, but has yet to find the entries before its log in the archive, so another voter may hold their last copy"
 	}
 	return reason
 }

@@ -31,7 +31,7 @@ func (c *old) awaitUnbacked(t *testing.T, a *testcluster.Node) {
 	c.Await(func() error {
 		if why := a.Status().GetNotReady(); why == "" {
 			t.Error("it counts as back, though it has not seen the archive")
-		} else if !strings.Contains(why, "last copies") {
+		} else if !strings.Contains(why, "last copy") {
 			return fmt.Errorf("it says %q", why)
 		}
 		return nil
