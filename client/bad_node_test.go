@@ -290,3 +290,28 @@ func TestAClosedReaderReadsNoMore(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestStreamsLeaveTheirOnlyListedVoterOnceItHasRetired(t *testing.T) {
+	b := startBank(t)
+	old, next := b.Voters[0], b.AddNode("a2", pki.Voter)
+	next.Start()
+	old.Pause() // so that it gets no certificate of the new membership
+	b.MustRun("replace", old.Name, "--with", next.Address)
+	next.AwaitReady()
+	paid := b.book(b.Client("admin", b.Voters[1]), ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	old.Resume()
+	reader := func() *client.Reader { // A Client would hear of the change on its connections for commands.
+		r := logtest.Must(client.NewReader(b.ClientConfig("admin", old)))
+		t.Cleanup(r.Close)
+		return r
+	}
+	for _, err := range reader().Tail(b.Context(), client.TailQuery{From: paid, Until: new(paid + 1)}) {
+		if err != nil {
+			t.Errorf("a tail: %v", err)
+		}
+	}
+	for _, err := range reader().Movements(b.Context(), []uint64{10}, paid) {
+		testkit.Must(t, err)
+		break
+	}
+}

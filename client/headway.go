@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"tally/verify"
@@ -40,7 +41,7 @@ func (h *headway) note(b balanceAnswer) {
 
 // judge moves the reader on from a node that stands still, and fails once all have for long.
 // The voters' own entries prompt no state hash, so a log that merely grows without one is no failure.
-func (h *headway) judge(r *Reader) error {
+func (h *headway) judge(ctx context.Context, r *Reader) error {
 	over := func(since time.Time, limit time.Duration) bool { return !since.IsZero() && time.Since(since) > limit }
 	if !h.stillOwed { // It was one node's word.
 		h.owed = time.Time{}
@@ -56,6 +57,7 @@ func (h *headway) judge(r *Reader) error {
 	cutOff := over(h.certified, tailCutOff) && over(h.arrived, tailCutOff)
 	heldBack := (over(h.grew, tailHeldBack) || over(h.owed, tailHeldBack)) && over(h.arrived, tailHeldBack)
 	if cutOff || heldBack {
+		r.seekVoters(ctx)
 		r.moveOn(r.arrive())
 		h.arrived, h.grew, h.left = time.Now(), time.Time{}, h.left+1
 	}

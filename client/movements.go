@@ -48,7 +48,7 @@ func (r *Reader) ResumeMovements(ctx context.Context, accounts []uint64, from ui
 		for next := from; ; {
 			moved, until, err := r.movedSince(ctx, accounts, next, progress)
 			if err == nil {
-				err = progress.judge(r)
+				err = progress.judge(ctx, r)
 			}
 			if err != nil {
 				yield(Posting{}, err)

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/verify"
 )
 
 const (
@@ -30,10 +32,8 @@ func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 		if place != start && place < len(own) && answered(err) {
 			r.favourite.Store(int32(place))
 		}
-		if passing(err) && !r.alone && ctx.Err() == nil { // A voter that has left can still say who has its seat.
-			asking, cancel := context.WithTimeout(ctx, pingInterval)
-			_, _ = r.askHandovers(asking, own, 0)
-			cancel()
+		if passing(err) {
+			r.seekVoters(ctx)
 		}
 		if settled(err) {
 			return value, err
@@ -80,6 +80,22 @@ func (r *Reader) notePage(short bool) {
 		p = paging{stay: r.moveOn(p.stay)}
 	}
 	r.shortPages.Store(&p)
+}
+
+// seekVoters follows a failure of the reader's nodes. A voter that has left may know who has its seat, and its peers do.
+func (r *Reader) seekVoters(ctx context.Context) {
+	if r.alone || ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingInterval)
+	defer cancel()
+	own := r.candidates()
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	if peers := without(r.voters(), own); len(peers) > 0 && len(peers) < verify.Seats {
+		asking.Go(func() { _, _ = r.askHandovers(ctx, peers, 0) })
+	}
+	_, _ = r.askHandovers(ctx, own, 0)
 }
 
 // askHandovers learns what the first node to answer knows of the memberships, and returns that node's place.

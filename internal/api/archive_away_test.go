@@ -53,7 +53,7 @@ func TestADormantAccountIsFollowedWhileTheArchiveIsAway(t *testing.T) {
 	}
 }
 
-func TestALostPackHidesNoStatementOfAnEarlierPeriod(t *testing.T) {
+func TestALostPackHidesNothingBeforeOrAfterIt(t *testing.T) {
 	t.Parallel()
 	const pack = 4096
 	c, archive := startPruningAfter(t, 10*time.Second) // A node's index answers for as long as it has the ids.
@@ -94,6 +94,20 @@ func TestALostPackHidesNoStatementOfAnEarlierPeriod(t *testing.T) {
 		if s, err := admin.Statement(c.Context(), client.StatementQuery{Account: 2, Until: &end}, client.Freshness{}, nil); err != nil || s.Closing != 5 {
 			t.Errorf("until %v: %+v, %v", end, s, err)
 		}
+	}
+	later := book(ledger.Transfer{From: 1, To: 2, Amount: 1})
+	if page, err := admin.History(c.Context(), client.HistoryQuery{Account: 2}, client.Freshness{Barrier: true}); err != nil || page.Movements[0].Index != later || page.Next == nil {
+		t.Errorf("the history's first page: %+v, %v", page, err)
+	}
+	settings, reached := c.ClientConfig("admin"), uint64(0)
+	settings.Patience = time.Millisecond
+	reader := logtest.Must(client.NewReader(settings))
+	defer reader.Close()
+	for batch := range reader.Tail(c.Context(), client.TailQuery{Until: &later}) {
+		reached += uint64(len(batch.Results))
+	}
+	if reached != lost {
+		t.Errorf("a tail ends at %d, and the loss begins at %d", reached, lost)
 	}
 }
 

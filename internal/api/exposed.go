@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -120,6 +121,17 @@ func (r *reading) exposeEntry(ctx context.Context, index uint64) error {
 		return nil
 	}
 	return r.exposeLog(ctx, index+1)
+}
+
+// exposeMembership has the reading answer under the newest membership, as a state's proof is. A receipt's file needs one for both.
+func (r *reading) exposeMembership(ctx context.Context) (err error) {
+	if r.view.Certificate.Epoch == r.Replica.View().Certificate.Epoch {
+		return nil
+	}
+	if r.newest, err = r.Replica.Fresh(ctx, replica.Freshness{}); err != nil {
+		return failure(err)
+	}
+	return cmp.Or(r.checkHolder(), r.exposeView(ctx, r.newest))
 }
 
 // exposeQueried has the reading answer from exactly the view that its last query was of.

@@ -56,6 +56,9 @@ func (r *reading) entry(ctx context.Context, index uint64, attachment bool, prov
 		return nil, evidence{}, err
 	}
 	by, err := r.confirmResult(ctx, index, record, prove, same)
+	if err == nil && by.state != nil {
+		err = r.exposeMembership(ctx)
+	}
 	if err != nil {
 		return nil, evidence{}, err
 	}

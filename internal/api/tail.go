@@ -53,11 +53,11 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 			}
 		}
 		// Under load the log and the state hashes never pause, but what this tail waits for may still not come.
-		if next == first && time.Since(sent) < tailHeartbeat && r.awaitMore(ctx, next, tailHeartbeat-time.Since(sent)) {
-			continue
-		}
-		if next == first && !wait.Sleep(ctx, tailHeartbeat-time.Since(sent)) { // A node that has halted waits for nothing.
-			return ctx.Err()
+		if left := tailHeartbeat - time.Since(sent); next == first && left > 0 {
+			if !r.awaitMore(ctx, next, left) { // A node that has halted waits for nothing.
+				wait.Sleep(ctx, tailHeartbeat-time.Since(sent))
+			}
+			continue // Other answers may have shown more meanwhile.
 		}
 		if err := stream.Send(response); err != nil {
 			return err
@@ -172,7 +172,7 @@ func (r reading) readBatch(from, to uint64, attachments bool, wanted func(verify
 		}
 		return nil
 	})
-	if errors.Is(err, errBatchFull) {
+	if errors.Is(err, errBatchFull) || len(records) > 0 { // The next batch starts with the entry that failed.
 		err = nil
 	}
 	return records, err

@@ -2,7 +2,12 @@ package replica_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -244,5 +249,62 @@ func TestALoneVoterKeepsItsBalancesUntilItIsAskedForItsLogsEnd(t *testing.T) {
 				t.Errorf("after the %s it has no balance at all: %v", name, err)
 			}
 		})
+	}
+}
+
+func TestAResultsProofIsUnderTheMembershipOfItsCertificate(t *testing.T) {
+	s := newServing(t)
+	s.log.Readmit(2)
+	s.step()
+	s.signWithSeats()
+	s.pay()
+	ctx, cancel := context.WithCancel(pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader}))
+	cancel()
+	for attested := range 2 {
+		a, err := s.api.ProveResult(ctx, &tallyv1.ProveResultRequest{Index: 1})
+		if err != nil && attested == 1 {
+			t.Fatal(err)
+		}
+		epoch := func(note string) verify.Epoch { return logtest.Must(verify.ParseNote([]byte(note))).Epoch }
+		if err == nil && epoch(a.GetCertificate()) != epoch(a.GetState().GetCertificate()) {
+			t.Errorf("the entry is proved in epoch %d, and its result in another", epoch(a.GetCertificate()))
+		}
+		s.attest()
+	}
+}
+
+// firstLine keeps what a handler first writes, and then ends its call.
+type firstLine struct {
+	*httptest.ResponseRecorder
+	end func()
+}
+
+func (f firstLine) Write(b []byte) (int, error) {
+	defer f.end()
+	return f.ResponseRecorder.Write(b)
+}
+
+func TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited(t *testing.T) {
+	const heartbeat = time.Second
+	s := newServing(t)
+	mux, rpc := http.NewServeMux(), connect.NewServer()
+	s.api.Register(rpc)
+	api.Mount(mux, rpc)
+	for inTime := false; !inTime; {
+		ctx, end := context.WithCancel(pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader}))
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/tally.v1.LogService/Tail", strings.NewReader(fmt.Sprintf(`{"from": %d}`, s.size()-1)))
+		request.Header.Set("Content-Type", "application/json")
+		out, began := firstLine{httptest.NewRecorder(), end}, time.Now()
+		var tail sync.WaitGroup
+		tail.Go(func() { mux.ServeHTTP(out, request) })
+		time.Sleep(heartbeat / 10) // It now waits for a state hash.
+		s.pay()
+		s.attest()
+		s.answersAllAt(s.size())
+		inTime = time.Since(began) < heartbeat
+		tail.Wait()
+		if want := fmt.Sprintf(`"index":"%d"`, s.size()); inTime && !strings.Contains(out.Body.String(), want) {
+			t.Errorf("want %s: %.200s", want, out.Body)
+		}
 	}
 }

@@ -137,6 +137,9 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 	out := bufio.NewWriter(a.stdout)
 	encoder := jsonEncoder(out)
 	next, readIn := query.From, query.ReadIn
+	if query.Unproved && !a.json {
+		fmt.Fprintln(a.stderr, "Not proved: each result is the word of one node alone")
+	}
 	for batch, err := range r.Tail(ctx, query) {
 		if ctx.Err() != nil {
 			break // being interrupted is how a tail with no end ends

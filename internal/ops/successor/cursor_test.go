@@ -77,6 +77,9 @@ func TestAFollowerIsRefusedAnAncestorsIndexThatTheSuccessorHasPassed(t *testing.
 			}
 		}
 	}
+	since := time.Now().UTC().Format(time.RFC3339Nano)
+	d.MustFail(1, []string{"statement", "1", "--since", since, "--read-in", ancestor.String()}, "from index "+back+" on")
+	d.MustRun("statement", "1", "--since", since)
 	d.MustRun("tail", "--until", end)
 	d.MustRun("balance", "1", "--before", end)
 }

@@ -18,6 +18,14 @@ func (f *facts) ofConfirmedState(c *record.Call) bool {
 
 // fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.
 func (f *facts) fitsIndex(v *Verdict) {
+	type certifiedAt struct {
+		node string
+		size uint64
+	}
+	shown := map[certifiedAt]bool{}
+	for _, c := range f.reads {
+		shown[certifiedAt{c.Node.Name, f.tails[c.Answer.Certificate].Size}] = true
+	}
 	for _, c := range f.reads {
 		at := c.Answer.Verified
 		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
@@ -26,7 +34,9 @@ func (f *facts) fitsIndex(v *Verdict) {
 			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
 			// A proved history may have a later certificate only if its state ends inside a block.
 			covers := tail.Size > at.Index || tail.Size == at.Index && !c.Request.ProveResults
-			fits = fits && (exact || f.ofConfirmedState(c) && covers && tail.Time >= at.LogTimeMs)
+			// A learner that is cut off there gives its log under the next certificate too, but only if it has none that fits.
+			lacks := c.Node.Learner && at.Index > f.unattested && !shown[certifiedAt{c.Node.Name, at.Index}]
+			fits = fits && (exact || (f.ofConfirmedState(c) || lacks) && covers && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
 			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)
