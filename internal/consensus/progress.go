@@ -64,7 +64,7 @@ func (c *Core) judgeProgress() {
 		if p.following {
 			c.stir() // it may get no batches, but the log is not idle
 		}
-		p.lagging = p.lagging || waited > timing.Lagging()
+		p.lagging = (p.lagging || waited > timing.Lagging()) && !c.stranded()
 		return
 	}
 	// A slow target says nothing of the next one, and a first one may be far off.
@@ -74,6 +74,24 @@ func (c *Core) judgeProgress() {
 	}
 	p.following = p.following && !p.selfReliant
 	p.target, p.since = p.furthest, c.now.Mono
+}
+
+// stranded reports that this voter and a peer have long stood at one slot. They are a quorum, and can decide again what only
+// the third has certified, if its feed is out of reach. It must be proven too, and have counts, or it could not find out a snapshot of either (R9).
+// Only a third of the fifth release leaves them so, since it lacks proveBase.
+func (c *Core) stranded() bool {
+	if !c.guard.Counting() || !c.seated() || !c.proven() || c.since(c.progress.at) < c.cfg.Timing.Stranded() {
+		return false
+	}
+	level := false
+	for _, seat := range [...]int{(c.me + 1) % seats, (c.me + 2) % seats} {
+		s := c.statusOf(seat)
+		if s == nil || s.Key != c.members.Seats[seat].Key {
+			return false
+		}
+		level = level || s.Certified == c.base.order.next
+	}
+	return level
 }
 
 // isolated reports that no peer has been heard for long. What comes first after that has waited on the way.

@@ -308,3 +308,12 @@ func TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWithASlowClockWaitsForATimeJustPastTheLogs(t *testing.T) {
+	s := newServing(t)
+	s.log.Tail.Time = max(time.Now().UnixMilli(), s.log.Tail.Time) + time.Hour.Milliseconds()
+	s.pay()
+	if s.ask("time", call((*api.Server).FindTime, &tallyv1.FindTimeRequest{TimeMs: s.learner.View().Time + 1000})) == nil {
+		t.Error("it did not wait")
+	}
+}

@@ -213,8 +213,9 @@ func (p *planner) asks(d *dossier) bool {
 
 func (p *planner) review(m Member) {
 	d, age := p.of(m.Name), p.now.Sub(time.UnixMilli(m.Since))
+	askedSince := d.askedAt.UnixMilli() > m.Since || age < -Silence // A fast clock may have dated the row.
 	switch {
-	case p.asks(d) && (m.Standing == Away && d.askedAt.UnixMilli() > m.Since || d.asked.Address != m.Address || d.asked.Thin != m.Thin):
+	case p.asks(d) && (m.Standing == Away && askedSince || d.asked.Address != m.Address || d.asked.Thin != m.Thin):
 		p.move(m, d.asked)
 	case m.Standing == Away:
 		if age > forgotten && len(p.Delete) < mostChanges {

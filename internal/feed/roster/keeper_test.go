@@ -198,3 +198,16 @@ func TestAPenaltyEndsForOneThatCannotBeCalled(t *testing.T) {
 		t.Errorf("its row is %+v", o.Members[len(o.Members)-1])
 	}
 }
+
+func TestALearnerReturnsThoughAFastClockDatedItsAbsence(t *testing.T) {
+	o := newOffice(30)
+	absent := o.Members[3]
+	o.dead[absent.Name] = true
+	o.pass(2 * Silence)
+	o.Members[len(o.Members)-1].Since += time.Hour.Milliseconds() // A row that was set comes last.
+	clear(o.dead)
+	o.Asked(o.now, absent)
+	if o.pass(2 * time.Second); len(o.with(Away)) > 0 {
+		t.Error("it is still away")
+	}
+}

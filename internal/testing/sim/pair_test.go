@@ -216,6 +216,13 @@ func TestTwoVotersGoOnBesideAThirdWhoseLastCertificateTheyCannotFetch(t *testing
 	}
 }
 
+func TestTwoVotersGoOnBesideSuchAThirdThatIsNotYetUpgraded(t *testing.T) {
+	t.Parallel()
+	if ahead, wentOn := playStranding(t, 116*ms, func(third *machine) { third.halt(); third.fifthRelease = true }); !ahead || !wentOn {
+		t.Errorf("the third is ahead: %v; they went on: %v", ahead, wentOn)
+	}
+}
+
 func TestTwoVotersGoOnBesideARebootedThirdWhoseLastCertificateTheyCannotFetch(t *testing.T) {
 	t.Parallel()
 	for _, gap := range []time.Duration{42 * ms, 116 * ms, 301 * ms} {
