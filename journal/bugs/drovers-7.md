@@ -4,5 +4,5 @@
 - **Showed** as `tail --unproved` with no mark in its text; `--json` printing no id before a command is sent; and a successor's `statement --until` taking any index.
 - **Cause.** The first two were omissions. For the third the manual was unclear: only the index that a read starts at is a cursor.
 - **Fix.** The tail says "Not proved" on standard error, and the manual says which index is checked.
-- **Test.** A step of the command's tests reads the mark.
+- **Test.** `TestOnlyAnUnprovedTailIsMarked`. The tester's script failed before the fix, and passes.
 - **Cost.** None.

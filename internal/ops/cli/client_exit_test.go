@@ -110,7 +110,6 @@ func TestALinePastItsFilesEndIsNeverShownAsBooked(t *testing.T) {
 		index, receipt := fmt.Sprint(booking.Index), filepath.Join(s.dir, fmt.Sprint(i))
 		s.want(0, want.String(), "entry", index, "--receipt", receipt)
 		s.want(0, want.String(), "tail", "--from", index, "--until", s.next(index))
-		s.want(0, "Not proved", "tail", "--unproved", "--from", index, "--until", s.next(index))
 		s.want(4, want.String(), "lookup", booking.ID.String())
 		s.want(4, want.String(), "verify", receipt)
 	}
