@@ -12,7 +12,7 @@ import (
 
 // This file takes the steps of a change of notary, which ring.go of package rollback states.
 
-var errNextNotary = fmt.Errorf("%w: the log lists its key under its next notary", ErrReload)
+var errNextNotary = fmt.Errorf("%w: the log has come to its next notary", ErrReload)
 
 // SetNotary gives a running voter its way to its notary. If that does not know Record, the voter gives up its key, and is unproven
 // until it is readmitted. So a caller that leads to a new notary must lead to the old one for that record, unless MayGiveUpKey.
@@ -75,9 +75,27 @@ func (s *session) endIfOutgrown() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.core.Outgrown() && stored >= s.core.Membership().Epoch {
-		s.outgrown.Store(true)
-		wait.Nudge(s.nudges)
+		s.outgrow()
 	}
+}
+
+// endIfWithoutListedNotary follows each block, by whichever way it came. An unproven core might otherwise ask for a key that no notary follows.
+func (s *session) endIfWithoutListedNotary() {
+	if s.notarised || !s.voter.logListsNotary() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.core.Disk().Proven && !s.core.Outgrown() {
+		s.outgrow()
+	}
+}
+
+// outgrow silences the core at once. It needs the session's lock.
+func (s *session) outgrow() {
+	s.ended = true
+	s.outgrown.Store(true)
+	wait.Nudge(s.nudges)
 }
 
 // awaitFirstNotary ends a session that has no notary once the voter is given one, if it has no proven key to keep.

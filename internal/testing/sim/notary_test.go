@@ -197,7 +197,11 @@ func TestADeadNotaryStopsOnlyItsVoter(t *testing.T) {
 	s.wantReceipts(3*time.Second, s.machines[b], s.machines[c])
 	s.replaceNotary(s.machines[a])
 	s.wantReceipts(3*time.Second, s.machines...)
-	s.cutPower(nil) // The next start rests on the new notary too.
+	s.cutPower(nil)
+	s.wantReceipts(3*time.Second, s.machines...)
+	s.reboot(s.machines[a])
+	s.reboot(s.machines[b])
+	s.emptyNotary(s.machines[c]) // So the next start rests on the new notary.
 	s.wantReceipts(3*time.Second, s.machines...)
 }
 
