@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -76,11 +77,12 @@ func TestAnInterruptedCommandDoesNotPassForDone(t *testing.T) {
 		{[]string{"tail", "--from", "0", "--until", "1000000"}, 3, "carry on with --from "},
 		{[]string{"tail", "--from", "0"}, 0, ""},
 		{[]string{"transfer", "1", "2", "5"}, 3, "Sending command"}, // which it says before it sends
+		{[]string{"transfer", "1", "2", "5", "--json"}, 3, `{"id":"`},
 	} {
 		ctx, cancel := context.WithCancel(s.Context())
 		var stderr bytes.Buffer
 		code := cli.Main(ctx, append(c.args, "--connection", s.UserDir("admin"), "--timeout", "1m"), nil, interrupter(cancel), io.MultiWriter(&stderr, interrupter(cancel)))
-		if code != c.code || !strings.Contains(stderr.String(), c.text) {
+		if code != c.code || !strings.Contains(stderr.String(), c.text) || strings.HasPrefix(c.text, "{") && !json.Valid(stderr.Bytes()) {
 			t.Errorf("tally %q: exit code %d, want %d and %q in:\n%s", c.args, code, c.code, c.text, &stderr)
 		}
 	}

@@ -160,8 +160,8 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	}
 	// A hang-up or a closed pipe must not end the process between sending and reporting. The timeout still does.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
-	if f.id == "" && !a.json {
-		fmt.Fprintln(a.stderr, "Sending command", c.ID) // in case the process is killed
+	if f.id == "" {
+		a.announce(c.ID.String())
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()

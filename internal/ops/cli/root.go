@@ -59,6 +59,8 @@ type app struct {
 	json           bool
 	connectionPath string
 	timeout        time.Duration
+
+	announced bool // a JSON object on standard error is begun, and not ended
 }
 
 // repeatGrace is how long a second signal counts as the first. GNU timeout sends two, and a submit has yet to say its id.
@@ -95,6 +97,9 @@ func (p Program) Main(ctx context.Context, args []string, stdin io.Reader, stdou
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
+		if a.announced {
+			fmt.Fprintln(a.stderr, "}")
+		}
 		return 0
 	}
 	exit := exitError{err, exitFailed}
@@ -115,9 +120,23 @@ func beforeRun(command *cobra.Command, f func()) {
 	}
 }
 
+// announce prints a new id before its command is sent, in case the process is killed.
+// In JSON it begins the object that a failure goes in, so that standard error stays one document.
+func (a *app) announce(id string) {
+	if a.announced = a.json; a.json {
+		fmt.Fprintf(a.stderr, `{"id":%q`, id)
+	} else {
+		fmt.Fprintln(a.stderr, "Sending command", id)
+	}
+}
+
 func (a *app) printError(command *cobra.Command, err error, code int) {
 	if a.json {
-		_ = json.NewEncoder(a.stderr).Encode(map[string]any{"error": err.Error(), "exit_code": code})
+		text, _ := json.Marshal(map[string]any{"error": err.Error(), "exit_code": code})
+		if a.announced {
+			text[0] = ','
+		}
+		fmt.Fprintf(a.stderr, "%s\n", text)
 		return
 	}
 	fmt.Fprintln(a.stderr, "tally:", plainLines(err.Error()))
