@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
 
@@ -59,7 +61,8 @@ type clerk struct {
 	monthly   bool // last month's file was the same, so the command has --repeats
 	forgetful bool // the ledger has little room for payments by hand
 	unnoted   bool // it paid bills under an earlier version
-	upgrading bool // the story begins under version 4, which knows no post, no other date and no like name
+	upgrading bool // the story begins under version 4, which knows no post and no other date
+	stays     bool // and it ends there
 	deceived  bool // answers are false even where the ledger cannot check them, which is a known bug
 	prologue  int  // the events that no successor loses
 
@@ -155,18 +158,34 @@ func (f *faulty) Query(ctx context.Context, query []byte, fresh client.Freshness
 	answer, err := f.world.Query(ctx, query, fresh)
 	if f.lies && len(answer.Data) > 0 && f.IntN(3) == 0 {
 		// Zeros hide what was paid, or what would stop the run.
-		answer.Data = slices.Clone(answer.Data)
+		truth := answer.Data
+		answer.Data = slices.Clone(truth)
 		from := f.IntN(len(answer.Data)) * f.IntN(2)
 		clear(answer.Data[from : from+1+f.IntN(len(answer.Data)-from)])
+		f.keepUnchecked(query, truth, answer.Data)
 	}
 	return answer, err
+}
+
+// keepUnchecked puts back the parts of a false answer that the ledger takes on the sender's word, and that two voters must agree on:
+// which notes it lacks, and whether a line equals one that it may forget or that the run waives.
+func (f *faulty) keepUnchecked(query, truth, lie []byte) {
+	overlaps, _ := ledger.OverlapQuery(batch, nil)
+	switch kind := query[1]; {
+	case f.deceived, !f.unnoted && !f.monthly && (!f.forgetful || f.stays):
+	case kind == overlaps[1]:
+		copy(lie, truth)
+	case kind == ledger.StandingQuery(batch, ledger.Digest{})[1]:
+		state := logtest.Must(ledger.ParseAnswer[ledger.BatchStanding](lie))
+		state.Unnoted = logtest.Must(ledger.ParseAnswer[ledger.BatchStanding](truth)).Unnoted
+		logtest.Must(binary.Encode(lie, binary.BigEndian, state))
+	}
 }
 
 // send makes one run, and checks whatever it calls paid.
 func (c *clerk) send(name string, file []bill) {
 	j := c.job(name, rowsOf(file))
-	checked := !c.unnoted && (!c.forgetful || c.terms.Version == 4)
-	way := &faulty{clerk: c, lies: !c.monthly && (checked || c.deceived) && c.IntN(6) == 0, left: c.IntN(2 * len(file))}
+	way := &faulty{clerk: c, lies: c.IntN(6) == 0, left: c.IntN(2 * len(file))}
 	if j.Cluster = way; c.monthly {
 		j.Repeats = "january"
 	}
@@ -317,7 +336,7 @@ func (c *clerk) act() {
 	case 13:
 		c.sendAs("Febuary", c.file)
 	case 14:
-		if c.terms.Version < newest {
+		if c.terms.Version < newest && !c.stays {
 			c.begin(newest, c.terms.Bounds)
 		} else if c.IntN(3) == 0 {
 			c.world, c.late = c.successor(c.prologue+c.IntN(1+len(c.events)-c.prologue)), nil
@@ -364,9 +383,9 @@ func (w *world) newMonth() {
 
 // tell plays a story, and gives the accounts that were not paid what they are owed.
 func tell(t *testing.T, seed uint64, deceived bool) (wrong []string) {
-	version := [...]uint64{newest, newest, 3, 4, 4}[seed%5]
+	version := [...]uint64{newest, newest, 3, 4, 4, 4, 4}[seed%7]
 	c := &clerk{world: newWorld(t, version), Rand: rand.New(rand.NewPCG(seed, 0)), owed: map[uint64]int{}, edited: map[uint64]bool{}, elsewhere: map[uint64]bool{}}
-	c.upgrading, c.unnoted = seed%5 == 4, seed%5 == 2 || seed%5 == 3
+	c.upgrading, c.stays, c.unnoted = seed%7 >= 4, seed%7 >= 5, seed%7 == 2 || seed%7 == 3
 	c.deceived = deceived
 	for range 6 {
 		c.addBill()
