@@ -29,8 +29,9 @@ const (
 )
 
 type batch struct {
-	owner *name
-	lines list
+	owner    *name
+	lines    list
+	pastRuns []uint64
 }
 
 // batchIndex is derived from the batches' rows.
@@ -38,7 +39,8 @@ type batchIndex struct {
 	batchesBySlot []*batch
 	batchesByName map[batchKey]*batch
 	batchesByRun  map[runKey]*batch
-	// batchesByFile has those that have booked a line. openBatches has the open ones, with no file.
+	formerFiles   map[formerFile]bool
+	// batchesByFile has those that have booked a line, under their former files too. openBatches has the open ones, with no file.
 	batchesByFile, openBatches *btree.BTreeG[listedBatch]
 	openBlocks                 int // of payments, in the open batches of all owners
 }
@@ -62,7 +64,7 @@ func newBatchIndex() batchIndex {
 		return cmp.Or(cmp.Compare(a.owner, b.owner), bytes.Compare(a.file[:], b.file[:]), cmp.Compare(a.began, b.began)) < 0
 	}
 	return batchIndex{
-		batchesByName: map[batchKey]*batch{}, batchesByRun: map[runKey]*batch{},
+		batchesByName: map[batchKey]*batch{}, batchesByRun: map[runKey]*batch{}, formerFiles: map[formerFile]bool{},
 		batchesByFile: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true}), openBatches: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true}),
 	}
 }
@@ -94,6 +96,7 @@ func (b *book) twin(n *name, x *batch, file Digest) (began uint64) {
 func (b *book) beginRun(submitter string, c BeginRun) Result {
 	n, x := b.namesByText[submitter], b.batchesByName[batchKey{submitter, c.Batch}]
 	r := b.batchRow(x)
+	earlierSender := b.version >= 5 && !c.marked()
 	c = b.inForce(x, c)
 	twin, gap := b.twin(n, x, c.File), b.gap(n, x, c.Waived, c.Compared)
 	switch running := b.batchesByRun[runKey{submitter, c.Run}]; {
@@ -109,14 +112,21 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		return Result{Code: BatchChanged}
 	case c.Lines > 0 && twin != 0 && twin >= c.Waived:
 		return Result{Code: Overlap, Entry: twin}
+	case c.Lines > 0 && gap != 0 && earlierSender: // It would take TooOld for a reason to try again.
+		return Result{Code: Denied, Entry: gap}
 	case c.Lines > 0 && gap != 0:
 		return Result{Code: TooOld, Entry: gap}
-	case x == nil && b.atBound(submitter, boundFiles), c.Lines > 0 && !b.roomForLines(n, x, int(c.Lines)):
+	case x == nil && b.atBound(submitter, boundFiles), b.leavesFile(x, c.File) && n.pastFiles >= b.bounds[boundFiles],
+		c.Lines > 0 && !b.roomForLines(n, x, int(c.Lines)):
 		return Result{Code: Full}
 	}
 	if x == nil {
 		x = b.addBatch(b.name(submitter), c.Batch)
 	}
+	if b.leavesFile(x, c.File) {
+		b.keepPast(x, Digest(r[batchFileAt:]), 0)
+	}
+	b.keepRun(x)
 	b.changeBatch(x, func(r row) {
 		r.setU64(batchWaivedAt, c.Waived)
 		r.setU64(batchRunAt, c.Run)
@@ -250,7 +260,9 @@ func (b *book) setOpen(x *batch, open bool) {
 func (b *book) changeBatch(x *batch, change func(row)) {
 	r := row(b.batches.Write(x.lines.batch))
 	delete(b.batchesByRun, runKey{x.owner.text, r.u64(batchRunAt)})
-	b.batchesByFile.Delete(listedBatch{owner: x.owner.at, file: Digest(r[batchFileAt:]), began: r.u64(batchBeganAt)})
+	if file := Digest(r[batchFileAt:]); !b.formerFiles[formerFile{x, file}] {
+		b.batchesByFile.Delete(listedBatch{owner: x.owner.at, file: file, began: r.u64(batchBeganAt)})
+	}
 	b.openBatches.Delete(listedBatch{owner: x.owner.at, began: r.u64(batchBeganAt)})
 	change(r)
 	b.listBatch(x)

@@ -73,7 +73,7 @@ func (b *book) answerOverlap(owner, batch string, r *wire.Reader) []byte {
 		}
 		var entry uint64
 		if line := readInner(r, r.U8()); r.Err() == nil && n != nil && line.check() == nil {
-			entry = b.equalPayment(&hasher, n, x, line)
+			entry = max(b.equalPayment(&hasher, n, x, line), b.unnotedSpelling(n, line))
 		}
 		w.U64(entry)
 	}

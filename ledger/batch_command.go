@@ -36,7 +36,7 @@ type BeginRun struct {
 	Waived uint64
 	// Compared is an index. The sender has compared the run's lines with every payment below it that is not waived:
 	// by an [OverlapQuery], and in histories up to the [BatchState.Forgotten] that it read after that.
-	// The run is [TooOld] if the ledger lacks the note of a later payment. This and Asked need version 5.
+	// The run is [TooOld] if the ledger lacks the note of a later payment, or [Denied] if it then has neither this nor Asked. This and Asked need version 5.
 	Compared uint64
 	// Asked is the index of a barrier from when the user asked for the run, or zero for now.
 	// The run is [Displaced] if the batch has been closed since, or a sender of another file was started later.

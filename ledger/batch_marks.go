@@ -62,6 +62,7 @@ func (b *book) haltRun(x *batch, c BeginRun) Result {
 
 // endRun also overrules every run that was asked for up to an index.
 func (b *book) endRun(x *batch, decided uint64) {
+	b.keepRun(x)
 	b.changeBatch(x, func(r row) { r.setU64(batchRunAt, 0) })
 	b.setMark(x, markDecidedAt, decided)
 }

@@ -88,6 +88,7 @@ func ParseBookedLines(answer []byte) ([]BookedLine, error) {
 // OverlapQuery asks which of some lines would be an [Overlap] in one of the caller's batches, begun or not, if nothing were waived.
 // It takes as many of the lines as fit in one query, at least one, and says how many. [ParseLines] reads the answer:
 // for each line the newest entry that booked an equal payment outside the batch, or zero.
+// Under version 5 it may instead be one that booked the line's reference with other leading zeros before that version, if the ledger had holds by then.
 // A node takes no query over 64 KiB, so ask about more than a few hundred legs in parts: the highest answer is the line's.
 func OverlapQuery(batch string, lines []Command) (query []byte, taken int) {
 	w := newQuery(queryOverlap)
@@ -122,6 +123,14 @@ func OpenBatchesQuery(after uint64) []byte {
 
 // NewestBatchesQuery asks for the caller's last [MaxOpenBatches] batches, open or not, oldest first. It needs version 5.
 func NewestBatchesQuery() []byte { return newQuery(queryNewestBatches) }
+
+// PastRunsQuery asks for the runs of one of the caller's batches that booked lines and have ended, up to the last [MaxBookedLines].
+// It leaves out [BatchState.Run]. The answer has 8 bytes for each, which [ParseLines] reads. It needs version 5.
+func PastRunsQuery(batch string) []byte {
+	w := newQuery(queryPastRuns)
+	w.Text(batch)
+	return w
+}
 
 // ParseOpenBatches decodes the answer to an OpenBatchesQuery or a NewestBatchesQuery.
 func ParseOpenBatches(answer []byte) ([]OpenBatch, error) {

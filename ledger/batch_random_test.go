@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -84,7 +85,7 @@ func (o *office) equal(owner, batch string, line ledger.Command) (outside, anywh
 }
 
 func (o *office) beginRun(key [2]string) {
-	begin := ledger.BeginRun{Batch: key[1], Run: o.Uint64(), File: ledger.Digest{byte(o.IntN(20))}, Lines: o.Uint32N(90)}
+	begin := ledger.BeginRun{Batch: key[1], Run: o.Uint64(), File: ledger.Digest{byte(o.IntN(20))}, Lines: o.Uint32N(90), Asked: math.MaxUint64}
 	for _, line := range o.lines[key] {
 		begin.Paid = ledger.Chain(begin.Paid, line.Name)
 	}

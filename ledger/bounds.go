@@ -15,18 +15,19 @@ const (
 	boundOpenLines
 	boundClosedLines
 	boundPayments // by hand
+	boundDated    // references, remembered or spent
 
 	boundCount
 	boundsOfNames = boundReferences // those before this are counted for each name
 )
 
 var boundNames = [boundCount]string{
-	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments",
+	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments", "dated",
 }
 
 type bounds [boundCount]uint64
 
-var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20}
+var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 26}
 
 func readBounds(logged map[string]uint64) bounds {
 	b := defaultBounds

@@ -155,6 +155,11 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 	if entry == 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {
 		entry, _, _ = b.booking(b.lineKey(n.text, ContentsOf(plain)))
 	}
+	return b.unlessBooked(n, line, entry)
+}
+
+// unlessBooked gives zero for an equal payment's entry once the line's own reference is booked, since that then decides.
+func (b *book) unlessBooked(n *name, line Command, entry uint64) uint64 {
 	if _, own := Unwrap(line); entry != 0 && own.Text != "" {
 		if _, _, booked := b.booking(b.referenceKey(n.text, own.Text)); booked {
 			return 0

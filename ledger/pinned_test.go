@@ -88,6 +88,7 @@ func TestTheBytesOfVersion5AreAsDocumented(t *testing.T) {
 		},
 		{ledger.StandingQuery("feb", ledger.Digest{2}), "0212" + feb + "02" + zeros},
 		{ledger.NewestBatchesQuery(), "0213"},
+		{ledger.PastRunsQuery("feb"), "0214" + feb},
 	} {
 		if string(p.bytes) != string(unhex(t, p.hex)) {
 			t.Errorf("%x, want %s", p.bytes, p.hex)

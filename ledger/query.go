@@ -31,6 +31,7 @@ const (
 	queryMaySee
 	queryStanding
 	queryNewestBatches
+	queryPastRuns
 )
 
 func newQuery(kind uint16) wire.Writer {

@@ -57,3 +57,18 @@ func (b *book) partlyNotedUntil(owner string) uint64 {
 	}
 	return 0
 }
+
+// unnotedSpelling gives the newest entry that booked a line's reference with other leading zeros, and may be a post without a note, or its hold.
+// So a sender that can read no history still learns of every such post that a line with a reference could repeat.
+func (b *book) unnotedSpelling(n *name, line Command) (entry uint64) {
+	if b.partlyNoted.Len() == 0 || row(b.partlyNoted.Read(0)).u32(partlyNotedHoldsAt) == 0 {
+		return 0
+	}
+	plain, reference := b.asPaid(n.text, line)
+	for _, s := range b.otherSpellings(n, reference, line) {
+		if MayRepeat(plain) && s.entry < b.partlyNotedUntil(n.text) {
+			entry = max(entry, s.entry)
+		}
+	}
+	return b.unlessBooked(n, line, entry)
+}

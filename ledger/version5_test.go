@@ -12,7 +12,7 @@ func TestARunIsRefusedIfItsComparisonLeavesAGap(t *testing.T) {
 	t.Parallel()
 	b := richBank(t, map[string]uint64{"payments": 64})
 	begin := ledger.BeginRun{Batch: "feb", Run: 1, Lines: 1}
-	b.want(ledger.TooOld, "ann", begin) // Nothing before the upgrade is noted.
+	b.want(ledger.Denied, "ann", begin) // Nothing before the upgrade is noted.
 	begin.Compared = b.step.Index
 	for _, c := range bills(1, 65) {
 		b.want(ledger.OK, "ann", c)
@@ -23,7 +23,7 @@ func TestARunIsRefusedIfItsComparisonLeavesAGap(t *testing.T) {
 	b.want(ledger.OK, "ann", begin)
 	b = b.restored()
 	b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "feb", Run: 2, Lines: 1})
-	b.want(ledger.TooOld, "ann", ledger.BeginRun{Batch: "feb", Run: 3, Lines: 1, File: ledger.Digest{1}})
+	b.want(ledger.TooOld, "ann", ledger.BeginRun{Batch: "feb", Run: 3, Lines: 1, File: ledger.Digest{1}, Compared: 1})
 }
 
 func TestWhatVersion5ChangesLeavesVersion4AsItWas(t *testing.T) {
@@ -84,20 +84,47 @@ func TestAForgottenReferenceIsNotBookedUnderAnotherDate(t *testing.T) {
 	b.want(ledger.OK, "bob", dated("000417", time.Time{}, pay(20, 10, 5)))
 }
 
-// spendAll has an owner book dated references, and lets them be forgotten.
-func (b *bank) spendAll(owner string, count int) {
-	for i := range count {
-		b.want(ledger.OK, owner, dated(fmt.Sprint("R", i), time.UnixMilli(b.step.Time), ledger.Note("")))
+func TestAReferenceIsBookedOnceHoweverManyAreForgotten(t *testing.T) {
+	t.Parallel()
+	b := newBank(t, map[string]uint64{"references": 64, "undated": 512, "dated": 2048})
+	note := func(i int) ledger.Command {
+		b.pass(time.Millisecond)
+		return dated(fmt.Sprint("R", i), time.UnixMilli(b.step.Time), ledger.Note(""))
+	}
+	for i := range 1024 {
+		b.want(ledger.OK, "bob", note(i))
 	}
 	b.pass(ledger.Remembered + time.Hour)
+	b = b.restored()
+	for i := range 1024 {
+		b.want(ledger.TooOld, "bob", note(i))
+	}
+	b.want(ledger.Full, "bob", note(1024))
+	b.want(ledger.OK, "ann", note(0))
+
+	b = newBank(t, map[string]uint64{"references": 64, "dated": 0})
+	for i := range 200 {
+		b.want(ledger.OK, "bob", note(i))
+	}
 }
 
-func TestOneOwnersSpentReferencesLeaveRoomForAnothers(t *testing.T) {
+func TestABatchKeepsEachFileUnderWhichItHasBookedLines(t *testing.T) {
 	t.Parallel()
-	b := newBank(t, map[string]uint64{"undated": 512})
-	b.spendAll("bob", 1000)
-	b = b.restored()
-	b.spendAll("ann", 1)
-	b.want(ledger.TooOld, "ann", dated("R0", time.Time{}, ledger.Note("")))
-	b.want(ledger.OK, "bob", dated("new", time.Time{}, ledger.Note("")))
+	for version, want := range map[uint64][2]ledger.Code{4: {ledger.OK, ledger.OK}, 5: {ledger.Overlap, ledger.Full}} {
+		b, line := newBankOf(t, version, map[string]uint64{"files": 2}), ledger.Mandate{Account: 10, Name: "bob", Limit: 5}
+		b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "one", Run: 9, File: ledger.Digest{1}, Lines: 1})
+		b.want(ledger.OK, "ann", ledger.RunLine{Run: 9, Turn: 1, Command: line})
+		next := ledger.BeginRun{Batch: "one", Paid: ledger.Chain(ledger.Digest{}, ledger.LineName(line))}
+		for _, file := range []byte{2, 1, 2} {
+			next.Run, next.File = next.Run+1, ledger.Digest{file}
+			b.want(ledger.OK, "ann", next)
+		}
+		for _, b := range []*bank{b.restored(), b} {
+			b.want(want[0], "ann", ledger.BeginRun{Batch: "two", Run: 8, File: ledger.Digest{1}, Lines: 1})
+		}
+		next.Run, next.File = 4, ledger.Digest{3}
+		b.want(ledger.OK, "ann", next)
+		next.Run, next.File = 5, ledger.Digest{4}
+		b.want(want[1], "ann", next)
+	}
 }

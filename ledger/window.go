@@ -57,15 +57,19 @@ func (b *book) roomForUndated(submitter string) bool {
 	return b.hasRoom(own) || b.mayKeep(boundUndated, len(own), b.undatedBlocks, 1)
 }
 
-// remember adds a key that is not there, and raises the block's field at stampAt to stamp.
-func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
-	kind := queueDated
+func (b *book) queueFor(stamp int64) int {
 	switch {
 	case stamp == noDate:
-		kind = queueUndated
+		return queueUndated
 	case b.version >= 3 && stamp > b.step.Time+aheadMS:
-		kind = queueAhead
+		return queueAhead
 	}
+	return queueDated
+}
+
+// remember adds a key that is not there, and raises the block's field at stampAt to stamp.
+func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
+	kind := b.queueFor(stamp)
 	queue := &n.queues[kind]
 	if !b.hasRoom(*queue) {
 		b.addBlock(n, kind)

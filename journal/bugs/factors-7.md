@@ -3,5 +3,5 @@
 - **Found by** a model tester of the fixes to `tally bulk`.
 - **How it showed.** February was stopped for January's lines.
 - **Cause.** Those were known only by the ledger's list.
-- **Fix.** A line in a history is also known by the number of the batch's last run. Forgotten lines of its earlier runs, or of a batch that was closed by hand, still stop the file until they are waived.
+- **Fix.** A line in a history is also known by the number of its run, and version 5 keeps those of a batch's earlier runs. Forgotten lines of a run that ended under version 4 and was not the batch's last still need `--waive-before`.
 - **Test.** The last step of `TestABatchWhoseListIsForgottenIsStillSuspectedAndRepeated` in `internal/ops/bulk`.

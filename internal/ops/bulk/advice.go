@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"tally/client"
 	"tally/ledger"
 )
 
@@ -60,9 +59,7 @@ func (j *Job) batchAt(ctx context.Context, c *comparison, entry uint64) (name st
 		}
 	}
 	if name == "" && entry == c.before.Twin {
-		found, _ := j.Cluster.Entry(ctx, entry, client.Freshness{MinIndex: entry + 1})
-		command, _ := ledger.ParseCommand(found.Entry.Command)
-		run, _ := command.(ledger.BeginRun)
+		run, _ := j.commandAt(ctx, entry).(ledger.BeginRun)
 		name = run.Batch
 	}
 	if name != "" {

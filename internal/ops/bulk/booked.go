@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tally/client"
 	"tally/ledger"
 )
 
@@ -114,9 +113,7 @@ func (j *Job) stopForChanges(ctx context.Context, changed []ledger.BookedLine, l
 			continue
 		}
 		// If the entry cannot be read now, its index alone names the line.
-		found, _ := j.Cluster.Entry(ctx, line.Entry, client.Freshness{MinIndex: line.Entry + 1})
-		command, _ := ledger.ParseCommand(found.Entry.Command)
-		if sent, is := command.(ledger.RunLine); is {
+		if sent, is := j.commandAt(ctx, line.Entry).(ledger.RunLine); is {
 			change.WasLine, change.Was = int(sent.Place), ledger.Describe(sent.Command)
 			paid = append(paid, paidLine{Change: change, traits: traitsOf(change.WasLine, sent.Command)})
 		}

@@ -20,6 +20,7 @@ type comparison struct {
 
 	repeatedLines []ledger.BookedLine
 	excused       uint64 // the index that waives those of them which equal a line
+	hiddenUntil   uint64 // the index below which an entry that was excused may hide another
 	earlier       trace
 }
 
@@ -81,16 +82,17 @@ func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint
 	if err != nil {
 		return nil, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
 	}
+	j.excuseSpellings(ctx, c, left, entries)
 	if c.after, err = j.look(ctx); err != nil {
 		return nil, err
 	} else if c.after.marked != c.before.marked {
 		return nil, errMoved
 	}
-	c.since, c.until = max(c.below, j.CheckedBefore, j.compared), c.after.Unnoted+1
+	c.since, c.until = max(c.below, j.CheckedBefore, j.compared), max(c.after.Unnoted+1, c.hiddenUntil)
 	if j.sameFile(c.before) {
 		c.since = max(c.since, c.before.Compared)
 	}
-	if c.after.Unnoted == 0 {
+	if c.until == 1 {
 		return entries, nil
 	}
 	uncompared, err := j.findUnnoted(ctx, c, left, entries)
@@ -129,7 +131,7 @@ func (j *Job) judge(ctx context.Context, c *comparison, newest uint64) error {
 }
 
 func (j *Job) describeUncompared(c *comparison) string {
-	text := fmt.Sprintf("%d unpaid lines could not be compared with your payments from entry %d to %d, of which the ledger lacks notes, so look for those lines there yourself.",
+	text := fmt.Sprintf("%d unpaid lines could not be compared with your payments from entry %d to %d, for which the ledger's notes do not suffice, so look for those lines there yourself.",
 		len(j.summary.Uncompared), c.since, c.until-1)
 	for _, cause := range [][2]string{
 		{denied, " You may read neither account of some."},

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +23,7 @@ type unnoted struct {
 	*Job
 	*comparison
 	own     []ledger.BookedLine
+	runs    []uint64                // of the repeated batch
 	holds   map[ledger.HoldID]route // that the lines post
 	amounts map[int64]bool          // of the lines
 	numbers map[string]bool         // their references, as in sightings
@@ -45,7 +45,8 @@ func paymentOf(t ledger.Transfer) payment { return payment{route{t.From, t.To}, 
 type sightings struct {
 	newest uint64
 	// under has them by their reference's text without leading zeros, which is empty for those that had none.
-	under map[string]sighting
+	// There is one for each spelling.
+	under map[string][]sighting
 }
 
 type sighting struct {
@@ -67,6 +68,9 @@ func (j *Job) findUnnoted(ctx context.Context, c *comparison, places []uint32, e
 		}
 	}
 	if u.holds, err = j.findHolds(ctx, places); err != nil {
+		return nil, err
+	}
+	if u.runs, err = j.readRepeatedRuns(ctx, c); err != nil {
 		return nil, err
 	}
 	routes := map[route]bool{}
@@ -101,10 +105,10 @@ func (j *Job) findUnnoted(ctx context.Context, c *comparison, places []uint32, e
 }
 
 // notesSuffice says that a line cannot repeat what the ledger lacks, since that is only the posts and opens of version 4.
-// Such a post had its hold's reference, which tells it from a line with another, unless that is a number and may be respelt.
+// Such a post had its hold's reference, which tells it from a line with another. The ledger has answered for its other spellings.
 // Such an open credited an account that the sender may read.
 func (u *unnoted) notesSuffice(line due, credited *history) bool {
-	return u.after.Forgotten == 0 && strings.Trim(line.Text, "0123456789") != "" && credited.failure == denied
+	return u.after.Forgotten == 0 && u.hiddenUntil <= u.since && line.Text != "" && credited.failure == denied
 }
 
 // ownHold leaves out the placer, since only that may post a hold.
@@ -214,14 +218,14 @@ func (u *unnoted) note(h *history, m client.Movement) {
 	}
 }
 
-// isRepeated says that a movement is a line of the batch that Repeats names. Once its list is forgotten, only its last run is known.
+// isRepeated says that a movement is a line of the batch that Repeats names.
 func (u *unnoted) isRepeated(m client.Movement) bool {
 	if listed := lists(u.repeatedLines, m.Index); listed || u.repeated.Unlisted == 0 {
 		return listed
 	}
 	command, _ := ledger.ParseCommand(m.Entry.Command)
 	line, is := command.(ledger.RunLine)
-	return is && line.Run == u.repeated.Run
+	return is && slices.Contains(u.runs, line.Run)
 }
 
 func (u *unnoted) see(t ledger.Transfer, seen sighting) {
@@ -231,28 +235,34 @@ func (u *unnoted) see(t ledger.Transfer, seen sighting) {
 	if !wanted {
 		return
 	} else if s == nil {
-		s = &sightings{under: map[string]sighting{}}
+		s = &sightings{under: map[string][]sighting{}}
 		u.found[paymentOf(t)] = s
 	}
-	if number := ledger.Unpadded(seen.Text); u.numbers[number] && seen.entry > s.under[number].entry {
-		s.under[number] = seen
+	if number := ledger.Unpadded(seen.Text); u.numbers[number] {
+		if i := slices.IndexFunc(s.under[number], func(other sighting) bool { return other.Text == seen.Text }); i < 0 {
+			s.under[number] = append(s.under[number], seen)
+		} else if seen.entry > s.under[number][i].entry {
+			s.under[number][i] = seen
+		}
 	}
 	s.newest = max(s.newest, seen.entry)
 }
 
 // equal gives the newest entry that a line's reference does not tell apart from the line, or zero.
-func (s *sightings) equal(line due) uint64 {
+func (s *sightings) equal(line due) (newest uint64) {
 	if s == nil {
 		return 0
 	} else if line.Text == "" {
 		return s.newest
 	}
-	switch booked, plain := s.under[ledger.Unpadded(line.Text)], s.under[""].entry; {
-	case booked.Text == line.Text && line.posts && booked.held:
-		return plain
-	case booked.Text == line.Text && !line.posts && booked.Date.Equal(line.Date):
-		return 0 // The ledger will not book that reference again.
-	default:
-		return max(booked.entry, plain)
+	for _, booked := range slices.Concat(s.under[ledger.Unpadded(line.Text)], s.under[""]) {
+		switch {
+		case booked.Text == line.Text && line.posts && booked.held:
+		case booked.Text == line.Text && !line.posts && booked.Date.Equal(line.Date):
+			return 0 // The ledger will not book that reference again.
+		default:
+			newest = max(newest, booked.entry)
+		}
 	}
+	return newest
 }

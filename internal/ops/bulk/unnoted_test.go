@@ -261,7 +261,10 @@ func TestAnUpgradeStopsOnlyTheLinesOfACollectorThatMayRepeatAPost(t *testing.T) 
 			doubtful = "2 unpaid lines could not be compared"
 		}
 		w.begin(newest, nil)
-		w.want(through(payerOnly{w, 0}, w.job("monday", "2,3,6,INV-2")), "ok, 1 booked")
+		w.want(through(payerOnly{w, 0}, w.job("monday", "2,3,6,INV-2 2,3,8,7002")), "ok, 2 booked")
+		if held {
+			w.want(through(payerOnly{w, 0}, w.job("respelt", "2,3,7,417")), ErrOverlap.Error())
+		}
 		w.want(through(payerOnly{w, 0}, w.job("tuesday", "2,3,7,417 2,3,7")), doubtful)
 	}
 }

@@ -42,8 +42,25 @@ func (j *Job) readOther(ctx context.Context, batch string) (ledger.BatchState, e
 
 // lists says whether an entry is among a batch's booked lines.
 func lists(booked []ledger.BookedLine, entry uint64) bool {
-	_, has := slices.BinarySearchFunc(booked, entry, func(line ledger.BookedLine, entry uint64) int { return cmp.Compare(line.Entry, entry) })
+	_, has := findLine(booked, entry)
 	return has
+}
+
+func findLine(booked []ledger.BookedLine, entry uint64) (int, bool) {
+	return slices.BinarySearchFunc(booked, entry, func(line ledger.BookedLine, entry uint64) int { return cmp.Compare(line.Entry, entry) })
+}
+
+// readRepeatedRuns gives the runs by which the repeated batch's forgotten lines are known. Version 4 keeps only the last.
+func (j *Job) readRepeatedRuns(ctx context.Context, c *comparison) ([]uint64, error) {
+	if !c.after.marked || c.repeated.Unlisted == 0 {
+		return []uint64{c.repeated.Run}, nil
+	}
+	answer, err := j.ask(ctx, ledger.PastRunsQuery(j.Repeats))
+	if err != nil {
+		return nil, err
+	}
+	runs, err := ledger.ParseLines(answer, len(answer)/8)
+	return append(runs, c.repeated.Run), err
 }
 
 // excuseRepeats replaces each entry that is a line of the repeated batch by the newest equal payment that it hides, or zero.
@@ -61,6 +78,7 @@ func (j *Job) excuseRepeats(ctx context.Context, c *comparison, left []uint32, e
 	if places == nil {
 		return nil
 	}
+	j.doubtRepeats(c, left, entries)
 	hidden, err := j.findEquals(ctx, j.Repeats, places)
 	if err != nil {
 		return err

@@ -86,14 +86,26 @@ func TestALateLineOfTheRepeatedBatchHidesNoOtherPayment(t *testing.T) {
 		func(w *world) { w.must(pay(1, 999, 30)) },
 		func(w *world) { w.want(repeats("january", w.job("advance", "1,999,30")), "ok") },
 	} {
-		w := newWorld(t, newest)
-		w.want(w.job("january", "1,999,30 1,2,1"), "1 refused")
-		w.must(ledger.Open{Account: 999})
-		payEarly(w)
-		w.want(followAdvice(t, w.job("january", "1,999,30 1,2,1")), "ok, 2 booked")
-		w.want(repeats("january", w.job("february", "1,999,30 1,3,1")), "1 of its unpaid lines")
-		w.wantPaid(999, 60)
+		for _, versions := range [][2]uint64{{4, 4}, {4, newest}, {newest, newest}} {
+			w := newWorld(t, versions[0])
+			w.want(w.job("january", "1,999,30 1,2,1"), "1 refused")
+			w.must(ledger.Open{Account: 999})
+			payEarly(w)
+			w.want(followAdvice(t, w.job("january", "1,999,30 1,2,1")), "ok, 2 booked")
+			w.begin(versions[1], nil)
+			w.want(repeats("january", w.job("february", "1,999,30 1,3,1")), "1 of its unpaid lines")
+			w.wantPaid(999, 60)
+		}
 	}
+}
+
+func TestALateLineWithAReferenceHidesNoOtherPayment(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.interrupt(w.job("january", "1,3,1 1,2,30,JAN"), 1)
+	w.want(w.job("february", "1,2,30,FEB"), "ok")
+	w.want(w.job("january", "1,3,1 1,2,30,JAN"), "ok")
+	w.want(repeats("january", w.job("febuary", "1,2,30")), "1 of its unpaid lines")
 }
 
 func TestRepeatsIsNotStoppedByTheBatchsOwnEqualLine(t *testing.T) {
@@ -107,9 +119,11 @@ func TestABatchWhoseListIsForgottenStopsAFileUnlessThatRepeatsIt(t *testing.T) {
 	w := start(t)
 	w.begin(newest, map[string]uint64{"closed_lines": 128})
 	w.want(w.job("pay-02", "1,2,30"), "ok")
+	w.want(w.job("pay-02", "1,2,30 1,6,7"), "ok")
+	w.must(ledger.CloseBatch{Batch: "pay-02"})
 	w.want(w.job("rent", strings.Repeat("1,3,1 ", 600)), "ok")
 	w.want(w.job("fees", strings.Repeat("1,4,1 ", 600)), "ok")
 	w.want(w.job("pay-2", "1,2,30 1,5,1"), "1 of its unpaid lines")
-	w.want(repeats("pay-02", w.job("pay-03", "1,2,30")), "ok, 1 booked")
+	w.want(repeats("pay-02", w.job("pay-03", "1,2,30 1,6,7")), "ok, 2 booked")
 	w.wantPaid(2, 60)
 }

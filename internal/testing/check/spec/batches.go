@@ -13,6 +13,7 @@ type batch struct {
 	decided uint64
 	chain   Digest
 	list    list
+	former  []Digest // the files that it has left with booked lines
 	open    bool
 	done    uint32
 	booked  uint32 // of the newest run's lines
@@ -96,6 +97,10 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 	} else if holder != nil {
 		return invalid
 	}
+	overGap := tooOld
+	if l.version >= 5 && run.Compared == 0 && run.Asked == 0 {
+		overGap = denied
+	}
 	run.Waived, run.Compared, run.Asked = min(run.Waived, l.index), min(run.Compared, l.index), min(cmp.Or(run.Asked, l.index), l.index)
 	if l.version < 5 || run.File == b.File {
 		run.Waived, run.Compared = max(run.Waived, b.Waived), max(run.Compared, b.Compared)
@@ -110,11 +115,14 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 		return when(!begun, noBatch)
 	}
 	var twin uint64
+	former := 0
 	for _, other := range p.batches {
-		if other != b && other.File == run.File && other.chain != (Digest{}) {
+		former += len(other.former)
+		if other != b && (other.File == run.File || slices.Contains(other.former, run.File)) && other.chain != (Digest{}) {
 			twin = max(twin, other.began)
 		}
 	}
+	leaves := l.version >= 5 && b.chain != (Digest{}) && b.File != run.File && !slices.Contains(b.former, b.File)
 	switch {
 	case run.Paid != b.chain:
 		return batchChanged
@@ -123,9 +131,13 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 		return overlap
 	case run.Lines > 0 && l.gap(b, run) > 0:
 		l.entry = l.gap(b, run)
-		return tooOld
-	case !begun && uint64(len(p.batches)+len(l.files[l.submitter])) >= l.bound("files"), run.Lines > 0 && !l.hasRoom(b, int(run.Lines)):
+		return overGap
+	case !begun && uint64(len(p.batches)+len(l.files[l.submitter])) >= l.bound("files"), leaves && uint64(former) >= l.bound("files"),
+		run.Lines > 0 && !l.hasRoom(b, int(run.Lines)):
 		return full
+	}
+	if leaves {
+		b.former = append(b.former, b.File)
 	}
 	b.Run, b.done, b.booked, p.batches[name] = run, 0, 0, b
 	p.setOpen(b, run.Lines > 0)
