@@ -65,7 +65,10 @@ func (d *drawer) plain() ledger.Command {
 
 func (d *drawer) command(submitter string) ledger.Command {
 	file := ledger.Digest{byte(d.IntN(3))}
-	p := ask[ledger.FileProgress](d.b, submitter, ledger.FileQuery(file))
+	var p ledger.FileProgress
+	if d.b.terms.Version < 5 || file != (ledger.Digest{}) {
+		p = ask[ledger.FileProgress](d.b, submitter, ledger.FileQuery(file))
+	}
 	c, choice := d.plain(), d.IntN(8)
 	if d.b.terms.Version >= 4 && choice < 3 {
 		batch := d.b.batch(submitter, fmt.Sprint(file[0]))

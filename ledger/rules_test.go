@@ -369,7 +369,7 @@ func TestTheSwitchKeepsEveryAccount(t *testing.T) {
 		t.Errorf("the links: %+v", result)
 	}
 	b.want(ledger.OK, "bob", ledger.Open{Account: math.MaxUint64 - 1})
-	if p := ask[ledger.FileProgress](b, "bob", ledger.FileQuery(ledger.Digest{})); p.Forgotten != today.UnixMilli() {
+	if p := ask[ledger.FileProgress](b, "bob", ledger.FileQuery(ledger.Digest{1})); p.Forgotten != today.UnixMilli() {
 		t.Errorf("bob's earlier files pass for known: %+v", p)
 	}
 }

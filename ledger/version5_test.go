@@ -1,11 +1,13 @@
 package ledger_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"tally/ledger"
+	"tally/machine"
 )
 
 func TestARunIsRefusedIfItsComparisonLeavesAGap(t *testing.T) {
@@ -126,5 +128,14 @@ func TestABatchKeepsEachFileUnderWhichItHasBookedLines(t *testing.T) {
 		b.want(ledger.OK, "ann", next)
 		next.Run, next.File = 5, ledger.Digest{4}
 		b.want(want[1], "ann", next)
+	}
+}
+
+func TestASenderFromBeforeNamedBatchesIsTurnedAwayAtItsFirstQuestion(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[uint64]error{4: nil, 5: machine.ErrDenied} {
+		if _, err := newBankOf(t, version, nil).Query(machine.Caller{Name: "ann"}, ledger.FileQuery(ledger.Digest{})); !errors.Is(err, want) {
+			t.Errorf("version %d: %v", version, err)
+		}
 	}
 }
