@@ -14,13 +14,13 @@ import (
 
 // HandOver gives what a restore by root has written in a data folder to the node's user, who could not open it otherwise.
 // That is the folder's owner, or else the owner of the node's credential. One that was refused has made
-// at most the folder and its lock, and may have been given a folder that is no node's.
+// at most the folder, its parents and its lock, and may have been given a folder that is no node's.
 func (r Restored) HandOver(data, credential string) error {
 	if os.Geteuid() != 0 {
 		return nil
 	}
 	owned := []string{data}
-	if r.made || r.wrote {
+	if len(r.made) > 0 || r.wrote {
 		owned = append(owned, credential)
 	}
 	for _, path := range owned {
@@ -42,6 +42,11 @@ func (r Restored) giveTo(data string, user, group int) error {
 		return err
 	}
 	defer root.Close()
+	for _, dir := range r.made { // The innermost goes first, so the user cannot change the path to the next.
+		if err := os.Lchown(dir, user, group); err != nil {
+			return err
+		}
+	}
 	return fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
