@@ -43,3 +43,19 @@ func clustersOf(eras []verify.Era) (clusters []verify.ClusterID) {
 	}
 	return slices.Compact(clusters)
 }
+
+// Command names a client's entry.
+type Command struct {
+	Index     uint64    `json:"index"`
+	ID        verify.ID `json:"id"`
+	Submitter string    `json:"submitter"`
+}
+
+func (e *estate) uncertified() (commands []Command) {
+	for _, entry := range e.extra {
+		if entry.index >= e.proved && entry.Kind.FromClient() {
+			commands = append(commands, Command{entry.index, entry.ID, entry.Submitter})
+		}
+	}
+	return commands
+}

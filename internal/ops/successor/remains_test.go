@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tally/client"
@@ -69,8 +70,8 @@ func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 	spoil(t, aside, payment.Attachment, -1) // That undoes it.
 	d.files = nil
 	d.fence(a, learner)
-	if f := d.mustFound(d.found(voters...)); index < f.Certified || index >= f.Genesis.Inherited() {
-		t.Fatalf("entry %d is not among those from %d to %d, which have no certificate", index, f.Certified, f.Genesis.Inherited())
+	if f := d.mustFound(d.found(voters...)); index < f.Certified || !slices.Contains(f.Uncertified, successor.Command{Index: index, ID: payment.ID, Submitter: "admin"}) {
+		t.Fatalf("entry %d is not among those that have no certificate: %v", index, f.Uncertified)
 	}
 	d.begin([]*testcluster.Node{a, learner}, voters...)
 	d.mustKeep(payment, index, 100+paid, a, learner, voters[0])
