@@ -49,6 +49,9 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	n.Logger.Info("started", "role", n.Role.String(), "address", n.Settings.Address, "listening", n.listening, "cluster", n.Genesis.ID().String(), "version", version.String())
 
 	group, ctx := errgroup.WithContext(ctx)
+	review := n.Keeper.JudgeCallers(ctx)
+	group.Go(func() error { review(); return nil })
+	group.Go(func() error { return n.barRetiredByProofs(ctx) })
 	group.Go(func() error { return n.transport.Serve(ctx, listener, web) })
 	group.Go(func() error { return n.followTrust(ctx, server) })
 	group.Go(func() error {

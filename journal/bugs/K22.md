@@ -1,9 +1,8 @@
 # K22: revocations could be lost, undone or learned late
 
-Partly fixed: a revocation that was never logged is still lost on a node that loses both copies of `trust.json` while its `ca.pem` goes back.
-No fix is possible on that node: every file that held the revocation is gone, so it has the bytes of a node that was never given it. `revoke` exited with 3 and asked for `publish`.
-The operator's folder still holds it, and its next `publish`, `issue`, `renew` or `revoke` logs it.
-
 - **Found by** a model tester of the known issues, from the docs and the code.
-- **How it showed, cause, fix and tests.** `trust.json` now has two copies ([access-2](access-2.md)), a renewal undoes no revocation ([leads-2](leads-2.md)), and the command asks every 30 s and not every hour ([callers-3](callers-3.md)).
-- **Cost.** As given there.
+- **How it showed.** A revocation was made while the log was stopped, and copied to one voter. That lost both copies of `trust.json` and got an older `ca.pem`, and the holder saved commands again. Earlier cases are [access-2](access-2.md), [leads-2](leads-2.md) and [callers-3](callers-3.md).
+- **Cause.** Only the operator's `publish` brought such a revocation to the log.
+- **Fix.** Under rules 5 a voter logs what its files revoke. Any other holder of the root's signed list shows it to the voters, and `revoke` leaves that list in the admin's settings, whose next command does so. Until one of them calls, voters that have lost every copy cannot know of it.
+- **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, `TestAVoterLogsWhatItsCAFileBarredWhileTheLogWasStopped` and `TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned` in `internal/node/enrolment`. Unlike the expected failure, the first has the admin run a command.
+- **Cost.** While the log is stopped, each command of that admin may wait 1.5 s longer.

@@ -1,12 +1,10 @@
 # wardens-1: a successor let a revoked holder back in
 
-Partly fixed: a revocation is still undone if no survivor knows it, nor the settings with which the successor is founded.
-
 - **Found by** a model tester of credentials and the feed. A model tester of the operator's tools had the lead ([stewards-8](stewards-8.md)).
-- **How it showed.** An admin was revoked without `--dir` while one voter was down, and the other two were lost. In the successor she opened an account and invited an admin.
-- **Cause.** Such a revocation stood only in the log, and `found` took revocations only from the operator's folder.
-- **Fix.** `revoke` waits until the admin's settings have the proved revocation. `fence` writes down what the node enforces. `found` adds both to `ca.pem`, names the folder's holders that this revokes, and says what it cannot know.
-  A survivor's list is unproved, so it counts only up to the time of founding, and a false one costs a new credential at worst.
-- **Test.** `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. `TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew` is expected to fail. The tester's script passes.
-- **Cost.** `revoke` without `--dir` takes up to 5 s longer if no node proves the revocation. Fence files have the new field `revoked`. A survivor's host can have any holder revoked at a founding, except the source and a voter that keeps its seat ([estates-2](estates-2.md)).
-- **What is left.** `found` cannot take over what none of its inputs holds. That includes a revocation that the settings could not keep, as in a read-only folder.
+- **How it showed.** An admin was revoked without `--dir` while one voter was down, and the other two were lost. In the successor she opened an account, though a surviving notary knew of her revocation.
+- **Cause.** The revocation stood only in the lost entries, and those who had learned of it had no way to tell the successor.
+- **Fix.** `found` takes over what the fence files and its own settings know. Those lists are unproved, so they count only up to the time of founding.
+  Besides, every notary and user keeps the proof of the revocations that it has learned, and hands it to a successor's voters. They enforce it at once, and log it. It spares the voters that the founder has seated.
+- **What is left.** If nobody who survives has heard of the revocation, every file that is left is as it would be had there been none. To shut out every key until the founder confirms it would lock out all users, and ask the founder what it cannot know either.
+- **Test.** `TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged` and `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. `TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew`, which has no notaries, is still expected to fail.
+- **Cost.** The file `trust.proved`, and a message of the protocol for joining. A survivor's host can have any holder revoked at a founding, except the source and a voter that keeps its seat ([estates-2](estates-2.md)).

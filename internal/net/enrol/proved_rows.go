@@ -3,31 +3,45 @@ package enrol
 import (
 	"context"
 	"crypto/x509"
+	"sync"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/net/pki"
 	"tally/verify"
 )
+
+// provedRow is a holder's row that another node has proved.
+type provedRow struct {
+	verify.Fact
+	listing bool // the log listed every valid key by then
+}
 
 func (k *Keeper) note(rows []verify.Fact) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.holders == nil {
-		k.holders = map[string]verify.Fact{}
+		k.holders = map[string]provedRow{}
 	}
+	listing := false
 	for _, row := range rows {
-		if row.Type == verify.FactHolder && row.Index > k.holders[row.Key].Index {
-			k.holders[row.Key] = row
+		listing = listing || row.Type == verify.FactListing
+		if known := k.holders[row.Key]; row.Type == verify.FactHolder && row.Index >= known.Index {
+			k.holders[row.Key] = provedRow{row, listing || known.listing}
 		}
 	}
 }
 
-// Newest returns a holder's row from this node's own log, or a later one that another node has proved.
-func (k *Keeper) Newest(own verify.Fact) verify.Fact {
+func (k *Keeper) rowOf(name string) provedRow {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if proved := k.holders[own.Key]; proved.Index > own.Index {
-		return proved
+	return k.holders[name]
+}
+
+// Newest returns a holder's row from this node's own log, or a later one that another node has proved.
+func (k *Keeper) Newest(own verify.Fact) verify.Fact {
+	if proved := k.rowOf(own.Key); proved.Index > own.Index {
+		return proved.Fact
 	}
 	return own
 }
@@ -41,14 +55,15 @@ func (k *Keeper) AskForRow(certificate *x509.Certificate, first ...string) {
 	k.seldom(string(pki.Fingerprint(certificate)), func() {
 		ctx, cancel := context.WithTimeout(context.Background(), listingTimeout)
 		defer cancel()
-		_ = k.fetchRow(ctx, certificate, first...) // The caller looks at the row.
+		_ = k.fetchRow(ctx, certificate, func(s Standing) bool { return s != Unlisted }, first...) // The caller looks at the row.
 	})
 }
 
-func (k *Keeper) fetchRow(ctx context.Context, certificate *x509.Certificate, first ...string) error {
-	request := Request{Listing: &Listing{Name: certificate.Subject.CommonName, Fingerprint: pki.Fingerprint(certificate)}}
+// fetchRow asks the nodes for the row of a certificate's name, until that settles its standing.
+func (k *Keeper) fetchRow(ctx context.Context, certificate *x509.Certificate, settled func(Standing) bool, first ...string) error {
+	request := Request{Listing: &Listing{Name: certificate.Subject.CommonName, Fingerprint: pki.Fingerprint(certificate), Certificate: certificate.Raw}}
 	_, err := firstOf(ctx, k.addresses(first...), func(ctx context.Context, address string) (none struct{}, err error) {
-		if err = k.learnFrom(ctx, address, request); err == nil && k.standing(certificate) == Unlisted {
+		if err = k.learnFrom(ctx, address, request); err == nil && !settled(k.standing(certificate)) {
 			err = pki.Unlisted(certificate)
 		}
 		return none, err
@@ -56,11 +71,10 @@ func (k *Keeper) fetchRow(ctx context.Context, certificate *x509.Certificate, fi
 	return err
 }
 
-// standing is a certificate's to a holder that has no log. Nothing can show that a row has not changed since
-// its proof, so asking about a root's certificate would teach it no more than the revocations do.
+// standing is a certificate's to a holder that has no log.
 func (k *Keeper) standing(certificate *x509.Certificate) Standing {
-	row := k.Newest(verify.Fact{Type: verify.FactHolder, Key: certificate.Subject.CommonName})
-	return Judge(ClaimOf(certificate), row, k.Credentials.Trust().Revoked, false)
+	row := k.rowOf(certificate.Subject.CommonName)
+	return Judge(ClaimOf(certificate), row.Fact, k.Credentials.Trust().Revoked, row.listing)
 }
 
 // Confirm is how a holder that has no log checks another. It fails for a certificate from a voter's issuing key,
@@ -83,4 +97,38 @@ func (k *Keeper) Confirm(certificate *x509.Certificate, first ...string) error {
 // AskForListings has the credentials check listings by Confirm.
 func (k *Keeper) AskForListings() {
 	k.Credentials.SetListing(func(certificate *x509.Certificate) bool { return k.Confirm(certificate) == nil })
+}
+
+const (
+	// rowsLast is how long a server that has no log relies on a caller's row before it asks again.
+	rowsLast = 5 * time.Second
+	// rowPatience is how long a handshake waits for that answer. The log may be waiting for this very caller.
+	rowPatience = 500 * time.Millisecond
+)
+
+// JudgeCallers has a server that has no log check every caller against the newest row that any node proves.
+// Those that stay connected are checked again for as long as the returned function runs, which is until ctx ends.
+func (k *Keeper) JudgeCallers(ctx context.Context) (review func()) {
+	var asked sync.Map // the fingerprints whose rows still last
+	k.Credentials.SetListing(func(certificate *x509.Certificate) bool {
+		if _, lately := asked.LoadOrStore(string(pki.Fingerprint(certificate)), nil); !lately && k.standing(certificate).MayConnect() {
+			waiting, answered := context.WithTimeout(ctx, rowPatience)
+			go func() {
+				defer answered()
+				asking, cancel := context.WithTimeout(ctx, listingTimeout)
+				defer cancel()
+				if k.fetchRow(asking, certificate, func(Standing) bool { return true }) == nil && !k.standing(certificate).MayConnect() {
+					pki.Doubt(k.Credentials)
+				}
+			}()
+			<-waiting.Done()
+		}
+		return k.Confirm(certificate) == nil
+	})
+	return func() {
+		for wait.Sleep(ctx, rowsLast) {
+			asked.Clear()
+			pki.Doubt(k.Credentials)
+		}
+	}
 }

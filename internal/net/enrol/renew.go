@@ -46,7 +46,7 @@ func (k *Keeper) renewIfDue(ctx context.Context) error {
 			return k.Credentials.Install(renewed)
 		}
 		// The old key is given up only for one that is proved to be listed, to nodes that are behind too.
-		if err := k.fetchRow(ctx, renewed); err != nil {
+		if err := k.fetchRow(ctx, renewed, func(s Standing) bool { return s == Listed }); err != nil {
 			return err
 		}
 		if err := rekeying.Install(renewed); err != nil {
@@ -59,8 +59,8 @@ func (k *Keeper) renewIfDue(ctx context.Context) error {
 
 func (k *Keeper) renew(ctx context.Context, key []byte, install func(*x509.Certificate) error) error {
 	cluster := k.Genesis.ID()
-	own, signature, err := k.Credentials.Sign(RenewPurpose, cluster[:])
-	_, keySignature, keyErr := k.Credentials.Sign(RenewPurpose, slices.Concat(cluster[:], key))
+	own, signature, err := k.Credentials.Sign(pki.RenewPurpose, cluster[:])
+	_, keySignature, keyErr := k.Credentials.Sign(pki.RenewPurpose, slices.Concat(cluster[:], key))
 	if err := errors.Join(err, keyErr); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ const (
 	Revoked
 	// Replaced keys are too, but their open connections get time to finish.
 	Replaced
-	// Applicant is a key that a root has certified, and that the log will list as soon as it is asked to.
+	// Applicant is a key that a root has certified or a listed key has asked for, and that the log will list as soon as it is asked to.
 	// It may connect meanwhile, since the log may be waiting for it. None of its commands is taken.
 	Applicant
 	// Listed keys are valid.
@@ -36,12 +36,14 @@ type Claim struct {
 	Roles []string `json:"roles"`
 	Hosts []string `json:"hosts,omitempty"`
 	Key
+	// Renews is what [pki.Renews] gives.
+	Renews [][]byte `json:"-"`
 }
 
 // ClaimOf reads a certificate. It verifies nothing.
 func ClaimOf(certificate *x509.Certificate) Claim {
 	id, _ := pki.IdentityOf(certificate) // With none, no row has its fingerprint.
-	return Claim{certificate.Subject.CommonName, id.Roles.Names(), pki.HostsOf(certificate), KeyOf(certificate)}
+	return Claim{certificate.Subject.CommonName, id.Roles.Names(), pki.HostsOf(certificate), KeyOf(certificate), pki.Renews(certificate)}
 }
 
 // Judge is the one rule for which keys count. It takes the row of the claim's name, and whether the log lists every
@@ -55,6 +57,8 @@ func Judge(claim Claim, row verify.Fact, revoked pki.Revocations, listing bool) 
 		return Listed
 	case holder.ReplacedAt(claim.Fingerprint) != 0:
 		return Replaced
+	case holder.Renewer(claim) >= 0: // The row is an old one, or a successor has lost the entry.
+		return Applicant
 	case claim.Generation > 0: // An issuing key lives on a voter, and its word alone is worth nothing.
 		return Unlisted
 	case !listing:
@@ -71,6 +75,16 @@ func Judge(claim Claim, row verify.Fact, revoked pki.Revocations, listing bool) 
 		return Unlisted
 	}
 	return Applicant
+}
+
+// Renewer returns the place of the newest key from which a claim's descends by renewals, or -1.
+func (h Holder) Renewer(claim Claim) int {
+	for _, fingerprint := range claim.Renews {
+		if place := h.Find(Key{Fingerprint: fingerprint}); place >= 0 {
+			return place
+		}
+	}
+	return -1
 }
 
 // HasSerial reports whether one of the holder's keys has a serial number.

@@ -13,7 +13,7 @@ func TestJudge(t *testing.T) {
 	const revokedAt = 1_800_000_000
 	client := []string{"client"}
 	claim := func(serial string, tenure pki.Tenure, generation int, roles []string) Claim {
-		return Claim{"bank", roles, nil, Key{Fingerprint: []byte(serial), Serial: serial, Tenure: tenure, Generation: generation, Root: 1 - generation, Start: revokedAt, End: 2 * revokedAt}}
+		return Claim{"bank", roles, nil, Key{Fingerprint: []byte(serial), Serial: serial, Tenure: tenure, Generation: generation, Root: 1 - generation, Start: revokedAt, End: 2 * revokedAt}, nil}
 	}
 	first, renewal := claim("a", -7, 0, client), claim("b", -7, 0, client)
 	renewal.Replaces = true
@@ -21,6 +21,11 @@ func TestJudge(t *testing.T) {
 	none, row, revoked := verify.Fact{}, verify.Fact{Value: renewed.Encode()}, pki.Revocations{}.RevokeName("bank", time.Unix(revokedAt, 0))
 	sameSerial := claim("c", -7, 0, client)
 	sameSerial.Serial = renewal.Serial
+	askedBy := func(old Claim) Claim {
+		next := claim("c", -7, 1, client)
+		next.Renews = [][]byte{[]byte("lost"), old.Fingerprint}
+		return next
+	}
 	for what, test := range map[string]struct {
 		claim   Claim
 		row     verify.Fact
@@ -38,6 +43,8 @@ func TestJudge(t *testing.T) {
 		"the same holder in another role":       {claim("c", 2, 0, []string{"admin"}), row, nil, Unlisted},
 		"an earlier release's":                  {claim("c", 0, 0, client), none, nil, Unlisted},
 		"an issuing key's":                      {claim("c", 2, 1, client), none, nil, Unlisted},
+		"one that a listed key asked for":       {askedBy(renewal), row, nil, Applicant},
+		"one that a replaced key asked for":     {askedBy(first), row, nil, Unlisted},
 		"a listed key that a file bars":         {renewal, row, revoked, Revoked},
 		"one from before a revocation":          {claim("c", 2, 0, client), none, revoked, Revoked},
 		"one from after it":                     {claim("c", revoked.NextTenure("bank"), 0, client), none, revoked, Applicant},

@@ -35,6 +35,9 @@ func (k *Keeper) seen() whereabouts {
 	return whereabouts{uint64(k.voters.Epoch), addressesOf(k.voters)}
 }
 
+// Epoch is the newest that this process has verified.
+func (k *Keeper) Epoch() uint64 { return k.seen().epoch }
+
 // addresses lists the voters, the newest first and otherwise in a random order, and then the seeds.
 func (k *Keeper) addresses(first ...string) []string {
 	seen := k.seen()

@@ -21,9 +21,6 @@ const (
 	callTimeout = 10 * time.Second
 )
 
-// RenewPurpose is that of the signature with which a holder asks for a renewal.
-const RenewPurpose = "tally renew 1"
-
 // Request asks for the trust that a node can prove, or, with Join or Renew, for a certificate.
 type Request struct {
 	Cluster verify.ClusterID `json:"cluster"`
@@ -35,12 +32,15 @@ type Request struct {
 	HaveEpoch *uint64 `json:"have_epoch,omitempty"`
 	// KnownEpoch is the newest that the caller has verified. Only later handovers come, unless the node is of an earlier release.
 	KnownEpoch uint64 `json:"known_epoch,omitempty"`
-	// Listing asks for the row of a holder too, which comes only if it lists the fingerprint.
+	// Listing asks for the row of a holder too.
 	Listing *Listing `json:"listing,omitempty"`
 	Join    *Joining `json:"join,omitempty"`
 	Renew   *Renewal `json:"renew,omitempty"`
 	// Used tells a voter of a certificate that has been used, for the log to list it, or to end the keys that it replaces.
 	Used []byte `json:"used,omitempty"`
+	// Enclosure asks a voter to log the revocations of a Reminder.
+	Enclosure *Enclosure `json:"enclosure,omitempty"`
+	enclosed  []byte
 	// Testimony asks for nothing. It comes from a learner whose credential the node may refuse.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }
@@ -67,6 +67,8 @@ func Depose(ctx context.Context, dial transport.DialFunc, address string, cluste
 type Listing struct {
 	Name        string `json:"name"`
 	Fingerprint []byte `json:"fingerprint"`
+	// Certificate, if a trusted CA has signed it, gets the row whatever that lists.
+	Certificate []byte `json:"certificate,omitempty"`
 }
 
 // Joining asks for the first certificate of a key, with the signature of an invitation's token.
@@ -137,6 +139,9 @@ func exchange(ctx context.Context, dial transport.DialFunc, address string, requ
 	raw, err := json.Marshal(request)
 	if err == nil {
 		err = frame.Write(conn, raw)
+	}
+	if err == nil && request.enclosed != nil {
+		err = frame.Write(conn, request.enclosed)
 	}
 	if err == nil {
 		raw, err = frame.Read(conn, nil, maxResponse)

@@ -109,9 +109,7 @@ func (t *Trust) addBlock(block *pem.Block, lists *[]*x509.RevocationList) error 
 			return err
 		}
 		*lists = append(*lists, list)
-		for _, entry := range list.RevokedCertificateEntries {
-			t.Revoked.add(entry.SerialNumber.Text(16), entry.RevocationTime.Unix())
-		}
+		t.Revoked.addList(list)
 		return nil
 	}
 	return fmt.Errorf("it holds a %q block; a CA file holds only certificates and revocation lists", block.Type)

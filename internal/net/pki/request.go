@@ -26,6 +26,8 @@ type Request struct {
 	Tenure Tenure
 	// SameHolder says that the name may have had a holder of whom the authority knows nothing, and that this is the same.
 	SameHolder bool
+	// Consent is set if the key replaces another.
+	Consent *Consent
 }
 
 func (r Request) template() (*x509.Certificate, error) {
@@ -46,6 +48,9 @@ func (r Request) template() (*x509.Certificate, error) {
 	}
 	if r.Tenure != 0 {
 		template.Subject.SerialNumber = strconv.FormatInt(int64(r.Tenure), 10)
+	}
+	if r.Consent != nil {
+		template.URIs = r.Consent.names()
 	}
 	if !r.Roles.Has(Server) {
 		return template, nil

@@ -69,6 +69,12 @@ func (r Revocations) TimeOf(nameOrSerial string) int64 {
 	return max(r[nameOrSerial], r[nameSerial(nameOrSerial)])
 }
 
+// Spare takes the revocation of a name or a serial number out of r.
+func (r Revocations) Spare(nameOrSerial string) {
+	delete(r, nameOrSerial)
+	delete(r, nameSerial(nameOrSerial))
+}
+
 // IssuedAt is when a certificate with this start was first issued.
 func IssuedAt(start time.Time) time.Time { return start.Add(backdate) }
 

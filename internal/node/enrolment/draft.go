@@ -69,13 +69,20 @@ func (d *draft) markUsed(name string) {
 // apply lists a key if it is an applicant, and returns the standing that it had.
 func (d *draft) apply(claim enrol.Claim) enrol.Standing {
 	standing := enrol.Judge(claim, d.row(claim.Name), d.revoked, true)
-	if standing == enrol.Applicant {
-		d.revoke(claim.Tenure.Implied(claim.Name))
-		holder, _ := d.holder(claim.Name)
-		holder = holder.Without(claim.Name, d.revoked)
-		claim.Replaces, d.exclusive = len(holder.Keys) > 0 && d.facts.Listing(), true
-		d.set(claim.Name, holder.With(claim, d.now))
+	if standing != enrol.Applicant {
+		return standing
 	}
+	holder, _ := d.holder(claim.Name)
+	if place := holder.Renewer(claim); place >= 0 {
+		next := holder.Keys[place]
+		next.Fingerprint, next.End, next.Generation = claim.Fingerprint, claim.End, claim.Generation
+		d.set(claim.Name, holder.Renewed(place, next, d.now))
+		return standing
+	}
+	d.revoke(claim.Tenure.Implied(claim.Name))
+	holder = holder.Without(claim.Name, d.revoked)
+	claim.Replaces, d.exclusive = len(holder.Keys) > 0 && d.facts.Listing(), true
+	d.set(claim.Name, holder.With(claim, d.now))
 	return standing
 }
 

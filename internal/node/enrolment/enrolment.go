@@ -96,9 +96,9 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 // A node whose log is further behind than lagging asks for the logged trust, once in laggingPause.
-const lagging, laggingPause = 10 * time.Second, 30 * time.Second
+const lagging, laggingPause = 3 * time.Second, 5 * time.Second
 
-// keepAheadOfTheLog gives a node that has hours of log to copy the revocations at its end.
+// keepAheadOfTheLog gives a node that is behind the revocations at the end of the log. It may be relaying that end already.
 func (s *Service) keepAheadOfTheLog(ctx context.Context) {
 	for wait.Sleep(ctx, lagging/2+rand.N(lagging/2)) {
 		if time.Since(time.UnixMilli(s.Replica.View().Time)) > lagging && s.credentials.ClaimRefresh(laggingPause) {

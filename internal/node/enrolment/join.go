@@ -2,9 +2,11 @@ package enrolment
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"time"
@@ -31,7 +33,7 @@ func (s *Service) ServeJoin(conn net.Conn) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), logTimeout)
 	defer cancel()
-	response, err := s.answer(ctx, request)
+	response, err := s.answer(ctx, request, conn)
 	if err == nil {
 		raw, err = json.Marshal(response)
 	}
@@ -53,7 +55,7 @@ func failed(err error) enrol.Response {
 	return enrol.Response{Error: err.Error()}
 }
 
-func (s *Service) answer(ctx context.Context, request enrol.Request) (response enrol.Response, err error) {
+func (s *Service) answer(ctx context.Context, request enrol.Request, rest io.Reader) (response enrol.Response, err error) {
 	genesis := s.Keeper.Genesis
 	switch {
 	case request.Cluster != genesis.ID():
@@ -63,6 +65,8 @@ func (s *Service) answer(ctx context.Context, request enrol.Request) (response e
 	case request.Testimony != nil:
 		response.Epoch = new(s.Hear(*request.Testimony))
 		return response, nil
+	case request.Enclosure != nil:
+		return response, s.hearReminder(ctx, *request.Enclosure, rest)
 	case request.Used != nil:
 		return response, s.hearOfUse(request.Used)
 	case request.Have == s.credentials.Logged().Digest() && s.Replica.Status().NotReady == "":
@@ -99,12 +103,15 @@ func (s *Service) newsSince(epoch *uint64) []verify.Handover {
 	return nil
 }
 
-// proveTrust adds the rows of trust, and a holder's if it lists the key, as the newest agreed state has them.
+// proveTrust adds the rows of trust, that of the listing and a holder's, as the newest agreed state has them.
 func (s *Service) proveTrust(ctx context.Context, response *enrol.Response, listing *enrol.Listing) error {
 	facts := s.Replica.Facts()
 	rows := slices.Collect(facts.Of(verify.FactTrust))
 	if len(rows) == 0 && s.Replica.Status().NotReady != "" {
 		return errors.New("this node has not caught up")
+	}
+	if proof, err := s.Replica.ProveFact(verify.FactListing, ""); err == nil { // It comes first, so the holder's row is no older.
+		rows = append(rows, proof.Fact)
 	}
 	if listing != nil {
 		row, err := s.provableRow(ctx, *listing)
@@ -131,16 +138,23 @@ func (s *Service) proveTrust(ctx context.Context, response *enrol.Response, list
 	return nil
 }
 
-// provableRow returns the row that lists a key. If that is new, it waits for the next agreed state.
+// provableRow returns the row of a key's name. If that has only just listed the key, it waits for the next agreed state.
 func (s *Service) provableRow(ctx context.Context, listing enrol.Listing) (verify.Fact, error) {
-	const lookEvery = 50 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, renewalPatience)
+	defer cancel()
 	for {
 		proof, _ := s.Replica.ProveFact(verify.FactHolder, listing.Name)
+		row := s.Replica.Facts().Get(verify.FactHolder, listing.Name)
 		if enrol.Lists(proof.Fact, listing.Fingerprint) {
-			return proof.Fact, nil
+			return row, nil
 		}
-		if !enrol.Lists(s.Replica.Facts().Get(verify.FactHolder, listing.Name), listing.Fingerprint) || !wait.Sleep(ctx, lookEvery) {
-			return proof.Fact, errors.New("this node cannot prove that the log lists that key")
+		if enrol.Lists(row, listing.Fingerprint) && wait.Sleep(ctx, proofPause) {
+			continue
 		}
+		shown, err := x509.ParseCertificate(listing.Certificate)
+		if err != nil || shown.Subject.CommonName != listing.Name || s.credentials.Trust().Check(shown) != nil {
+			return row, errors.New("this node cannot prove that the log lists that key")
+		}
+		return row, nil
 	}
 }

@@ -114,6 +114,7 @@ type renewal struct {
 	enrol.Claim
 	old      *x509.Certificate
 	key      *ecdsa.PublicKey // nil to keep the old one
+	consent  pki.Consent      // to that key
 	issuer   pki.Issuer
 	unlogged bool
 }
@@ -124,11 +125,12 @@ func (s *Service) readRenewal(r enrol.Renewal) (asked renewal, err error) {
 	if r.Key == nil {
 		r.KeySignature = r.Signature
 	}
-	if err != nil || !pki.Signed(asked.old, enrol.RenewPurpose, slices.Concat(cluster[:], r.Key), r.KeySignature) {
+	if err != nil || !pki.Signed(asked.old, pki.RenewPurpose, slices.Concat(cluster[:], r.Key), r.KeySignature) {
 		return asked, denied("the request is not signed by the certificate's key")
 	}
 	if asked.Claim = enrol.ClaimOf(asked.old); r.Key != nil && s.Replica.Facts().Listing() && !bytes.Equal(r.Key, asked.old.RawSubjectPublicKeyInfo) {
 		asked.key, err = parseKey(r.Key)
+		asked.consent = pki.Consent{Old: asked.old, Cluster: cluster[:], Signature: r.KeySignature}
 	}
 	return asked, err
 }
@@ -169,7 +171,7 @@ func (s *Service) draftRenewal(d *draft, asked renewal) (*x509.Certificate, erro
 	}
 	key := asked.old.PublicKey
 	if asked.key != nil {
-		key = asked.key
+		key, request.Consent = asked.key, &asked.consent
 	}
 	made, err := asked.issuer.Certify(request, key, asked.old.SerialNumber, start, end)
 	if err != nil {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -113,14 +115,18 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 			return err
 		}
 	}
-	if untold == nil { // Settings outside the folder have not got its CA file.
-		_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, _ *operator.Operator) error {
-			if c.Credentials.Trust().Revoked.TimeOf(target) == before {
-				keepRevocation(ctx, c, target, before)
-			}
-			return nil
-		})
-	}
+	// Settings outside the folder have not got its CA file.
+	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, _ *operator.Operator) error {
+		switch {
+		case c.Credentials.Trust().Revoked.TimeOf(target) != before:
+		case untold == nil:
+			keepRevocation(ctx, c, target, before)
+		default:
+			file, err := os.ReadFile(filepath.Join(dir, pki.CAFile))
+			return errors.Join(err, c.Keeper.KeepUnlogged(file))
+		}
+		return nil
+	})
 	return a.reportRevoked(ctx, dir, target, append([]pki.Issued{}, revoked...), untold)
 }
 

@@ -1,0 +1,78 @@
+package successor_test
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tally/internal/net/pki"
+	"tally/internal/node/config"
+	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
+)
+
+// foundOnTheFirstVoter loses the others and their notaries, and follows the runbook. The first has been stopped.
+func (d *drill) foundOnTheFirstVoter() {
+	for _, n := range slices.Concat(d.Voters[1:], d.Notaries) {
+		n.Kill()
+	}
+	d.fence(d.Voters[0])
+	nodes := d.planVoters("d", "e")
+	found := d.found(nodes...)
+	for _, name := range []string{"d", "e"} {
+		notary := d.PlanNotary(name)
+		nodes, found = append(nodes, notary), append(found, "--notary", name+"="+notary.Address)
+	}
+	d.mustFound(found)
+	d.begin([]*testcluster.Node{d.Voters[0], d.Notaries[0]}, nodes...)
+	d.AwaitAlarm("", "resume_needed")
+	d.Resume()
+}
+
+func credentialsIn(folder string) *pki.Credentials {
+	return logtest.Must(pki.Load(filepath.Join(folder, config.CredentialFile), filepath.Join(folder, pki.CAFile)))
+}
+
+func TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Notaries: true})
+	eve := d.issueEve()
+	awaitRevoked := func(n *testcluster.Node) {
+		d.Await(func() error {
+			if !credentialsIn(n.Dir).Logged().Revoked.Covers(eve) {
+				return errors.New(n.Name + " knows of no logged revocation")
+			}
+			return nil
+		})
+	}
+	d.Voters[0].Stop()
+	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
+	awaitRevoked(d.Notaries[0])
+	d.foundOnTheFirstVoter()
+	awaitRevoked(d.Voters[0])
+	if out := d.Run("submit", "she is back", "--connection", d.UserDir("eve"), "--timeout", "2s"); out.Code == 0 {
+		t.Error("eve saves a command")
+	}
+}
+
+func TestASuccessorTakesTheKeysWhoseRenewalsItHasLost(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Notaries: true})
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	d.submit(pay(1), d.Voters...)
+	d.Voters[0].Kill()
+	d.MustRun("credentials", "rotate-ca", "begin", "--dir", d.Dir)
+	for _, folder := range []string{d.Notaries[0].Dir, d.UserDir("admin")} {
+		d.Await(func() error {
+			if d.Run("credentials", "refresh"); pki.Generation(credentialsIn(folder).Certificate()) < 2 {
+				return errors.New(folder + " has not renewed")
+			}
+			return nil
+		})
+	}
+	d.foundOnTheFirstVoter()
+	if got := d.balance(d.Voters[0], d.submit(pay(2))); got != 3 {
+		t.Errorf("the balance is %d", got)
+	}
+}
