@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""A collector pays files with numeric references under a mandate, before and after an upgrade. Another owner has placed a hold. CONTROL=1 places none."""
+"""A collector pays files under a mandate: with references before an upgrade, and with none after it. Another owner has placed a hold.
+CONTROL=1 places none."""
 from banklib import *
 
 
@@ -9,7 +10,7 @@ def scenario():
     must(c.alice("mandate", 100, "carol", 10**6))
     if not CONTROL:
         must(c.alice("hold", 100, 102, 5, "--for", "1h", "--reference", "order"))
-    collect = lambda day: c.by("carol", "bulk", csv("day.csv", "from,to,amount,reference", "100,101,%d,%d" % (5000 + day, 7000 + day)), "--batch", "day-%d" % day)
+    collect = lambda day: c.by("carol", "bulk", csv("day.csv", "from,to,amount,reference", "100,101,%d,%s" % (5000 + day, "A" * (day == 1))), "--batch", "day-%d" % day)
     must(collect(1))
     c.upgrade()
     second = collect(2)
