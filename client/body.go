@@ -13,9 +13,7 @@ func onBytes(ctx context.Context, report func(n int)) context.Context {
 	return context.WithValue(ctx, onBytesKey{}, report)
 }
 
-// watchBodies makes a client heed onBytes.
-func watchBodies(c *http.Client) *http.Client { return &http.Client{Transport: bodyWatcher{c}} }
-
+// bodyWatcher makes a client heed onBytes.
 type bodyWatcher struct{ *http.Client }
 
 func (w bodyWatcher) RoundTrip(request *http.Request) (*http.Response, error) {

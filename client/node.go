@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -24,11 +25,12 @@ type target struct{ address, identity string }
 // node is the API of one target.
 type node struct {
 	target
-	log     tallyv1connect.LogServiceClient
-	ledger  tallyv1connect.LedgerServiceClient
-	frames  *framedrpc.Transport            // carries log and ledger
-	streams tallyv1connect.LogServiceClient // over HTTP/2, for its flow control; it checks no identity
-	last    atomic.Pointer[parsedNote]
+	log      tallyv1connect.LogServiceClient
+	ledger   tallyv1connect.LedgerServiceClient
+	frames   *framedrpc.Transport            // carries log and ledger
+	streams  tallyv1connect.LogServiceClient // over HTTP/2, for its flow control; it checks no identity
+	last     atomic.Pointer[parsedNote]
+	backends *backends
 }
 
 type parsedNote struct {
@@ -52,12 +54,19 @@ func (r *Reader) node(at target) *node {
 	if n, ok := r.nodes.Load(at); ok {
 		return n.(*node)
 	}
-	frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) { return r.dial(ctx, at, transport.Read) })
+	behind := new(backends)
+	frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) {
+		conn, err := r.dial(ctx, at, transport.Read)
+		if err == nil {
+			behind.current.Store(&backend{name: conn.(*transport.Conn).Peer.Name})
+		}
+		return conn, err
+	})
 	unary := connect.NewClient(frames)
-	streams := connect.NewClient(connecthttp.NewTransport(r.http, "https://"+at.address,
+	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: r.streams}, "https://"+at.address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))
 	n, known := r.nodes.LoadOrStore(at, &node{
-		target: at, frames: frames, streams: tallyv1connect.NewLogServiceClient(streams),
+		target: at, frames: frames, backends: behind, streams: tallyv1connect.NewLogServiceClient(streams),
 		log: tallyv1connect.NewLogServiceClient(unary), ledger: tallyv1connect.NewLedgerServiceClient(unary),
 	})
 	if !known && r.life.Err() != nil { // Close may have missed it.

@@ -26,8 +26,8 @@ type reading[T any] = func(context.Context, *node) (T, error)
 
 // ask runs a read against the reader's nodes, and returns the first settled answer.
 func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
-	for began := time.Now(); ; {
-		own, start := r.candidates(), int(r.favourite.Load())
+	for began, moves := time.Now(), 0; ; {
+		own, start, asked := r.candidates(), int(r.favourite.Load()), time.Now()
 		value, place, err := race(ctx, r, course{own, start, r.otherVoters}, read)
 		if place != start && place < len(own) && answered(err) {
 			r.favourite.Store(int32(place))
@@ -37,6 +37,10 @@ func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 		}
 		if settled(err) {
 			return value, err
+		}
+		if moves < movesPerRead && r.triesAnother(ctx, r.node(own[start%len(own)]), asked, err) {
+			moves++
+			continue
 		}
 		catchingUp := errors.Is(err, errBehind) && time.Since(began) < handoverGrace
 		if slices.Equal(own, r.candidates()) && (!catchingUp || !wait.Sleep(ctx, handoverGrace/20)) {

@@ -53,6 +53,9 @@ func (n *node) processStatus() *tallyv1.NodeStatus {
 // notReady says why the node should get no traffic. A learner that is merely behind stays ready: its
 // answers state their verified index, and taking every learner out when the voters stop would help nobody.
 func (n *node) notReady() string {
+	if n.stopping.Load() {
+		return "it is stopping"
+	}
 	reason := ""
 	if n.voter != nil {
 		reason = waitingFor(n.voter.Status(), n.store.Whole())

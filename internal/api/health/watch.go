@@ -1,7 +1,9 @@
 package health
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -9,6 +11,9 @@ import (
 )
 
 const watchEvery = 250 * time.Millisecond
+
+// ErrStopping is the cause with which a node that stops ends the contexts of its streams.
+var ErrStopping = errors.New("this node is stopping; go on at another")
 
 // watches share one look at the node, so that any number of them cost as much as one.
 type watches struct {
@@ -35,6 +40,9 @@ func (w *watches) follow(ctx context.Context, tell func(well bool) error) error 
 		}
 		told = well
 		w.await(ctx, changed)
+		if told && errors.Is(context.Cause(ctx), ErrStopping) {
+			return cmp.Or(tell(false), ctx.Err())
+		}
 	}
 	return ctx.Err()
 }

@@ -50,6 +50,19 @@ func NewTransport(dial func(context.Context) (net.Conn, error)) *Transport {
 // Close ends the connection, and fails every later call.
 func (t *Transport) Close() { t.close() }
 
+// Connected reports whether a connection is open.
+func (t *Transport) Connected() bool {
+	l := t.link.Load()
+	return l != nil && l.ctx.Err() == nil
+}
+
+// Use has later calls go over another connection. The one before is closed once its calls have ended.
+func (t *Transport) Use(conn net.Conn) {
+	if old := t.link.Swap(newLink(t.ctx, conn)); old != nil {
+		old.retired.Store(true)
+	}
+}
+
 // Receiving reports whether the line from the server is full: responses are arriving, and each takes its time.
 func (t *Transport) Receiving() bool {
 	l := t.link.Load()
@@ -74,9 +87,8 @@ func (t *Transport) connect(ctx context.Context) (_ *link, fresh bool, _ error) 
 		if err != nil {
 			return nil, err
 		}
-		l := newLink(t.ctx, conn)
-		t.link.Store(l)
-		return l, nil
+		t.Use(conn)
+		return t.link.Load(), nil
 	})
 	select {
 	case <-ctx.Done():
@@ -147,6 +159,8 @@ type link struct {
 	out   *outbox
 	heard atomic.Bool
 
+	retired atomic.Bool // it gets no more calls
+
 	opened    time.Time
 	fullUntil atomic.Int64 // as a time since opened
 
@@ -186,6 +200,12 @@ func (l *link) call(ctx context.Context, procedure string, request []byte) (resp
 		}
 		return response{}, ctx.Err()
 	}
+}
+
+func (l *link) idle() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.calls) == 0
 }
 
 // ping may block.
@@ -246,6 +266,10 @@ func (l *link) watch() {
 		case <-l.ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if l.retired.Load() && l.idle() {
+			l.end(net.ErrClosed)
+			return
 		}
 		silent++
 		if l.heard.Swap(false) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math"
+	"io"
 	"net"
 	"syscall"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // control calls use with conn's descriptor, which stays open meanwhile.
-func control(conn net.Conn, use func(fd int) error) error {
+func control(conn io.Closer, use func(fd int) error) error {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return errors.ErrUnsupported

@@ -3,6 +3,7 @@
 package tcp
 
 import (
+	"context"
 	"errors"
 	"net"
 )
@@ -24,3 +25,5 @@ func (*Steering) Paced(net.Conn) {}
 
 // Steer does nothing, since only Linux lets a connection choose.
 func (*Steering) Steer(net.Conn, int) {}
+
+func emptyQueue(context.Context, net.Listener) {}

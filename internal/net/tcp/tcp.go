@@ -13,7 +13,17 @@ func Dialer() *net.Dialer { return &net.Dialer{Control: configure} }
 
 // Listen listens on a TCP address. The connections that it accepts inherit its options.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
-	return (&net.ListenConfig{Control: configure}).Listen(ctx, "tcp", address)
+	config := net.ListenConfig{Control: configure}
+	config.SetMultipathTCP(false) // Such a socket takes no filter, which CloseGently needs.
+	return config.Listen(ctx, "tcp", address)
+}
+
+// CloseGently closes a listener once its owner has accepted every connection that the kernel has made, or ctx has ended.
+// A plain Close resets those, and their callers cannot tell that nothing was read. A caller that comes meanwhile
+// gets no answer, and is refused when it tries again. Only Linux allows this.
+func CloseGently(ctx context.Context, listener net.Listener) error {
+	emptyQueue(ctx, listener)
+	return listener.Close()
 }
 
 // Sending describes the sending half of a connection.

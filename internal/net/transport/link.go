@@ -46,6 +46,8 @@ type link struct {
 	writeMu  sync.Mutex
 	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
+
+	requestBy atomic.Pointer[time.Time] // until when a stop waits for it
 }
 
 func (t *Transport) track(raw net.Conn) *link {

@@ -101,6 +101,9 @@ type Transport struct {
 	tunnelled chan net.Conn // for Serve to accept
 
 	sweeps sweeps
+
+	serving  atomic.Pointer[server]
+	draining atomic.Bool
 }
 
 // New returns a transport. It starts nothing.

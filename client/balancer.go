@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tally/internal/net/transport"
+)
+
+// One address may hide several nodes, and only a new connection reaches another. Most addresses hide none,
+// and when the voters stop every read fails, so such connections are rationed.
+const (
+	dialsPerLook = 4
+	shunFor      = 15 * time.Second
+	renewEvery   = 2 * time.Second
+	// movesPerRead ends a read that every node behind an address fails.
+	movesPerRead = 3
+)
+
+// backends is what a reader knows of the nodes behind one address.
+type backends struct {
+	current atomic.Pointer[backend]
+	looking singleflight.Group
+
+	// These belong to the look that is under way.
+	shunned map[string]bool
+	since   time.Time
+	inVain  bool
+}
+
+type backend struct {
+	name string
+	met  time.Time // zero unless a look has found it
+}
+
+// triesAnother is given the failure of a read. It reports whether the node's address now leads to another than when that began.
+// The search outlasts the read, so that callers with short deadlines move on too.
+func (r *Reader) triesAnother(ctx context.Context, n *node, began time.Time, failure error) bool {
+	b := n.backends
+	if hasAddress(r.voters(), n.address) || !n.frames.Connected() || errors.Is(failure, ErrFull) || errors.Is(ctx.Err(), context.Canceled) {
+		return false
+	}
+	moved := func() bool { return b.current.Load().met.After(began) }
+	select {
+	case <-ctx.Done():
+		return false
+	case <-b.looking.DoChan("", func() (any, error) {
+		if !moved() {
+			r.lookBehind(n)
+		}
+		return nil, nil //nolint:nilnil // The outcome is in b.
+	}):
+		return moved() && ctx.Err() == nil
+	}
+}
+
+// lookBehind dials a node's address until one answers that has not failed of late.
+func (r *Reader) lookBehind(n *node) {
+	b := n.backends
+	if time.Since(b.since) > shunFor {
+		b.shunned, b.since, b.inVain = map[string]bool{}, time.Now(), false
+	}
+	b.shunned[b.current.Load().name] = true
+	ctx, cancel := context.WithTimeout(r.life, dialTimeout)
+	defer cancel()
+	for dials := 0; dials < dialsPerLook && !b.inVain; dials++ {
+		conn, err := r.transport.Dial(ctx, n.address, transport.Read)
+		if err != nil {
+			continue
+		}
+		if !b.shunned[conn.Peer.Name] {
+			n.frames.Use(conn)
+			b.current.Store(&backend{conn.Peer.Name, time.Now()})
+			return
+		}
+		_ = conn.Close()
+	}
+	b.inVain = true
+}
+
+// streamPool carries a reader's streams over HTTP/2, which would keep them all on the first connection to an address.
+type streamPool struct {
+	via *transport.Transport
+
+	mu              sync.Mutex
+	current, former *http.Client
+	renewed         time.Time
+}
+
+func newStreamPool(via *transport.Transport) *streamPool {
+	first := via.HTTPClient()
+	return &streamPool{via: via, current: first, former: first}
+}
+
+func (p *streamPool) RoundTrip(request *http.Request) (*http.Response, error) {
+	p.mu.Lock()
+	current := p.current
+	p.mu.Unlock()
+	return bodyWatcher{current}.RoundTrip(request)
+}
+
+// renew has later streams dial afresh. Those that run keep their connections.
+func (p *streamPool) renew() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.renewed) > renewEvery {
+		p.former.CloseIdleConnections()
+		p.current.CloseIdleConnections()
+		p.current, p.former, p.renewed = p.via.HTTPClient(), p.current, time.Now()
+	}
+}
+
+func (p *streamPool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.former.CloseIdleConnections()
+	p.current.CloseIdleConnections()
+}
