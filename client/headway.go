@@ -58,7 +58,9 @@ func (h *headway) judge(ctx context.Context, r *Reader) error {
 	heldBack := (over(h.grew, tailHeldBack) || over(h.owed, tailHeldBack)) && over(h.arrived, tailHeldBack)
 	if cutOff || heldBack {
 		r.seekVoters(ctx)
-		r.moveOn(r.arrive())
+		here, own := r.arrive(), r.candidates()
+		r.triesAnother(ctx, r.node(own[int(here.place)%len(own)]), here.began, errStandstill)
+		r.moveOn(here)
 		h.arrived, h.grew, h.left = time.Now(), time.Time{}, h.left+1
 	}
 	return nil

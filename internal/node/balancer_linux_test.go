@@ -21,6 +21,7 @@ import (
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 )
 
 // readSOCKS takes a request for an IPv4 address, from a caller that offers one way to authenticate.
@@ -71,6 +72,7 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 	stale.Stop()
 	stale.Start("--listen", door, "--proxy", "socks5://"+relay(uplink, readSOCKS))
 	c.MustRun("health", door, "--wait")
+	c.MustRun("statement", "1", "--node", door) // It then has a state hash to answer from.
 	cut()
 	var next atomic.Value
 	next.Store(door)
@@ -80,7 +82,10 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 	reader := logtest.Must(client.NewReader(settings))
 	defer reader.Close()
 	c.Await(func() error { return reader.Refresh(c.Context()) })
-	late := logtest.Must(c.Client("admin", c.Voters...).Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
+	follower := logtest.Must(client.NewReader(settings))
+	defer follower.Close()
+	testkit.Must(t, follower.Refresh(c.Context()))
+	late := logtest.Must(c.Client("admin", c.Voters...).Book(c.Context(), ledger.Open{Account: 2, From: 1, Amount: 5}, ""))
 	for _, err := range reader.Tail(c.Context(), client.TailQuery{Until: new(late.Index + 1), Unproved: true}) {
 		testkit.Must(t, err)
 		next.Store(current.Address) // Both of its connections lead to the stale one by now.
@@ -89,6 +94,10 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 		_, err := reader.Barrier(c.Context())
 		return err
 	})
+	for _, err := range follower.Movements(c.Context(), []uint64{1}, late.Index) {
+		testkit.Must(t, err)
+		break
+	}
 }
 
 // post makes a call as a JSON client does, and gives its answer once the headers have come.

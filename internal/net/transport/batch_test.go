@@ -86,7 +86,7 @@ func TestAnHTTP2CallerThatSendsNothingKeepsItsAnswer(t *testing.T) {
 		near, far := net.Pipe()
 		server := New(Config{}).httpServer(nil)
 		server.ConnContext, server.Handler = nil, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
-		listener := &handoff{conns: make(chan net.Conn, 1), done: t.Context().Done(), addr: near.LocalAddr()}
+		listener := &handoff{shut: func() {}, conns: make(chan net.Conn, 1), done: t.Context().Done(), addr: near.LocalAddr()}
 		listener.conns <- near
 		go func() { _ = server.Serve(listener) }()
 		closed := make(chan struct{})
@@ -118,7 +118,7 @@ func TestARefusedCallerLosesOnlyItsConnectionsThatAProxyHasForgotten(t *testing.
 				_, _ = io.WriteString(w, "heartbeat")
 			}
 		})
-		listener := &handoff{conns: make(chan net.Conn), done: t.Context().Done(), addr: new(net.TCPAddr)}
+		listener := &handoff{shut: func() {}, conns: make(chan net.Conn), done: t.Context().Done(), addr: new(net.TCPAddr)}
 		go func() { _ = server.Serve(listener) }()
 		tail := func(name string, answers bool, reads time.Duration) *link {
 			near, far := net.Pipe()
