@@ -3,8 +3,8 @@ package tcp
 import (
 	"cmp"
 	"errors"
-	"math"
 	"io"
+	"math"
 	"net"
 	"syscall"
 
