@@ -19,6 +19,8 @@ var notaryBugs = []trial{
 
 	{breaks("R16", "speak before the notary has answered", core+"sync.go",
 		"j.unasked = point\n", "j.unasked, j.durable = point, point.stamp\nfor _, h := range j.held { if h.record <= j.durable { c.send(h.Peer, h.Message) } }\n"), notarisedAny},
+	{breaks("R16", "answer under a permit before the record has moved", core+"permit.go",
+		"	c.beRelied()\n", ""), test(simulator, "TestADiskMovesItsRecord")},
 	{breaks("R16", "take any digest", notaryRules,
 		"slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:", "slices.Contains(r.From, held.Digest) || true:"), notarisedAny},
 	{breaks("R16", "keep a count in place of the hash", guard+"notary_record.go",
@@ -70,7 +72,7 @@ var notaryBugs = []trial{
 	{breaks("R17", "sign with a key that the notary does not follow", core+"permit.go",
 		" && (!c.permit.unattended || c.guard.Vouched())", ""), test(core, "TestADiskThatNoNotaryVouchesFor")},
 	{breaks("R17", "start without the third voter", guard+"unattended_start.go",
-		"if !fresh || !word.HasNotary", "if !fresh {\ncontinue\n}\nif !word.HasNotary"), test(simulator, "TestAnUnattendedStartWaits")},
+		"if !fresh || !word.HasNotary", "if !fresh {\nvouched++\ncontinue\n}\nif !word.HasNotary"), test(simulator, "TestAnUnattendedStartWaits")},
 	{breaks("R17", "start before the witnesses have had their time", guard+"unattended_start.go",
 		" || !g.over(g.muster.until)", ""), test(simulator, "TestALaterCertificateVetoes")},
 	{breaks("R17", "count the witnesses' time while the network is down", guard+"witness_wait.go",

@@ -50,12 +50,25 @@ func (w watched) Holdings() *rollback.Origin {
 
 // noteRecorder follows each state of a recorder that is journaled or replayed.
 func (c *Core) noteRecorder(r Recorder) {
-	if !r.Vote.none() {
+	if !r.Vote.none() && c.mayAppend(r.At, r.Vote.Value) {
 		c.guard.NoteVote(r.At)
 	}
 	if r.Step > firstStep {
 		c.guard.NoteContest(r.At)
 	}
+}
+
+// mayAppend is false if a leader's value is known to add no entry to the slot before, as on an idle log. No receipt rests on a vote for that.
+func (c *Core) mayAppend(at Position, v Value) bool {
+	before := c.base.order.lanes
+	if at != c.base.order.next {
+		s := c.slots[at.Plus(-1)]
+		if s == nil || s.Vote.none() {
+			return true
+		}
+		before = s.Vote.Value.Cut
+	}
+	return v.Members != "" || widest(v.Cut, before) != before
 }
 
 // UseCounts says that every voter runs a build that reads them. Nothing takes that back.
@@ -84,6 +97,9 @@ func (c *Core) Meet(cert verify.Certificate) {
 
 // Heed takes a notary's certificate of a later epoch, which this voter cannot verify. It vetoes, and records no loss.
 func (c *Core) Heed(cert verify.Certificate) { c.guard.Heed(cert) }
+
+// Foresee is that of rollback.Guard.
+func (c *Core) Foresee(m verify.Membership) { c.guard.Foresee(m) }
 
 // Reverted reports that this voter's key has said or signed more than its mark and its disk hold. The core has then stopped.
 // The caller must record a loss of data, and start another.

@@ -46,6 +46,7 @@ func (c *Core) Resume(p Permit) error {
 func (c *Core) takePermit(p Permit) {
 	c.permit, c.permitAt = p, c.now.Mono
 	c.guard.TakePermit()
+	c.beRelied()
 	c.progress.repeatedAt = longAgo // the answers in hand were given without the permit
 }
 
@@ -118,11 +119,11 @@ func (c *Core) answerFor(seat int, a Answer) Answer {
 // It has no part in that slot yet, and answers as a lost disk would, so both other disks must be sound.
 func (c *Core) standAside(seat int, m slotMessage) {
 	request, asks := m.(Request)
-	if !asks || !c.voting() || seat == c.me || !c.permit.names(seat) || !c.progress.lagging || c.slots[request.At] != nil {
+	if !asks || !c.voting() || seat == c.me || !c.permit.names(seat) || !c.progress.lagging || c.clogged() || c.slots[request.At] != nil {
 		return
 	}
 	answer := Answer{Step: request.Step, First: request.Proposal, Lost: true, Permit: c.permit.ID}
-	c.send(c.members.Seats[seat].Identity, Reply{request.At, request.Proposer, request.Step, answer})
+	c.promise(c.members.Seats[seat].Identity, Reply{request.At, request.Proposer, request.Step, answer})
 }
 
 // quorum is R10: two proven voters, or every process that the permit names, if two of those know of no loss.

@@ -19,7 +19,7 @@ type syncPoint struct {
 
 func (c *Core) requestSync() {
 	j := &c.journal
-	if j.syncing.stamp != 0 || j.needed <= j.synced && j.unsynced < maxUnsynced/2 || c.cfg.AwaitPeer && c.seated() {
+	if j.syncing.stamp != 0 || j.needed <= j.synced && j.unsynced < maxUnsynced/2 {
 		return
 	}
 	mark := c.guard.BeginSync(j.written+1, c.permit.ID != 0)
@@ -77,14 +77,22 @@ func (c *Core) becomeDurable(point syncPoint) {
 	j.held = slices.Delete(j.held, 0, n)
 }
 
-// MetPeer says that this process has reached another voter.
-func (c *Core) MetPeer() { c.cfg.AwaitPeer = false }
-
 // Connecting comes before a new connection to a peer carries anything. A machine that has gone back to a snapshot must
 // connect anew, and could then fill a batch's number or propose in a slot a second time, since neither waits for a sync.
 // That forks nothing, but it may stop the log. So those wait until the notary has taken a later write (R16).
 func (c *Core) Connecting(now Clock) {
 	c.tick(now)
+	c.fence()
+}
+
+// beRelied comes before a voter first answers as proven or under a permit. Its notary must first have taken a write of this very disk.
+func (c *Core) beRelied() {
+	if c.guard.BeRelied() {
+		c.fence()
+	}
+}
+
+func (c *Core) fence() {
 	if j := &c.journal; c.guard.HasNotary() {
 		j.needed = max(j.needed, j.written+1)
 		j.fence = j.needed

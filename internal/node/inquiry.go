@@ -55,6 +55,7 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 			}
 			if address := notaries[seat.Identity]; address != "" {
 				calls.Go(func() { n.askPeersNotary(ctx, address) })
+				calls.Go(func() { n.hearOut(ctx, n.askNotaryAsStranger, address, notices) })
 			}
 		}
 		return false

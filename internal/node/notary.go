@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -17,6 +18,7 @@ import (
 	"tally/internal/base/version"
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/notary"
@@ -42,6 +44,9 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	if err := n.recallTrust(); err != nil {
 		return err
 	}
+	if err := n.showMemberships(); err != nil {
+		return err
+	}
 	server := &remote.Server{Registry: records}
 	server.Refuse(errStarting)
 	n.transport.Handle(transport.Notary, server.Serve)
@@ -65,6 +70,18 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 		}
 	})
 	return group.Wait()
+}
+
+// showMemberships makes the notary a witness also to voters whose credentials it refuses.
+func (n *node) showMemberships() error {
+	memberships, err := enrol.RecallMemberships(filepath.Join(n.Settings.Data, "handovers.json"), n.Genesis)
+	n.Keeper.Proved = func(history *verify.History) {
+		if err := memberships.Keep(history); err != nil {
+			n.Logger.Warn("the newest memberships are kept only until this notary restarts", "cause", err)
+		}
+	}
+	n.transport.HandleJoin(memberships.Serve)
+	return err
 }
 
 var errStarting = errors.New("this notary has just started, and first asks the voters whether it is revoked")

@@ -5,7 +5,9 @@ import (
 	"net/http/httptrace"
 	"time"
 
+	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/enrol"
 	"tally/internal/notary"
 	"tally/internal/notary/remote"
 	"tally/verify"
@@ -34,10 +36,19 @@ func (n *node) askPeersNotary(ctx context.Context, address string) {
 	}
 }
 
+// askNotaryAsStranger needs no credential, since this voter may have been revoked without its knowledge.
+func (n *node) askNotaryAsStranger(ctx context.Context, address string, _ func()) (verify.Certificate, *verify.History, error) {
+	certificate, history, err := enrol.AskMemberships(ctx, n.Dial, address, n.replica.Trust().History())
+	if err == nil {
+		n.register.Depose("", admin.Testimony(certificate, history, 0))
+	}
+	return certificate, history, err
+}
+
 // peerPatience bounds how long a peer that has begun to answer prolongs a wait for witnesses.
 const peerPatience = time.Second
 
-// askAboutNotaries gets what notaries have shown the voter at an address.
+// askAboutNotaries gets what notaries have shown the voter at an address, and its membership, against which this voter's notary is weighed.
 func (n *node) askAboutNotaries(ctx context.Context, address string) {
 	alive, finish := n.awaitIfAlive()
 	defer finish()
@@ -49,10 +60,13 @@ func (n *node) askAboutNotaries(ctx context.Context, address string) {
 	}})
 	web := n.transport.HTTPClient()
 	defer web.CloseIdleConnections()
-	known := n.replica.Trust().History().Membership().Epoch
-	testimony, _ := adminAt(votersOnly{Client: web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known)}) // Silence shows nothing.
+	known := n.replica.Trust().History()
+	testimony, _ := adminAt(votersOnly{Client: web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)}) // Silence shows nothing.
 	if c, err := verify.ParseCertificate(testimony.GetNotarised()); err == nil {
 		n.register.HearNotary(c)
 		n.showRegister()
+	}
+	if _, history, err := admin.CheckTestimony(testimony, known); err == nil {
+		n.voter.Foresee(history.Membership())
 	}
 }

@@ -39,14 +39,15 @@ func (n *node) checkVolume() error {
 	return config.CheckVolume(n.Settings)
 }
 
-// noteVolume waits until the data folder holds a listed key. An empty volume that was mounted by mistake must not pass for the true one.
+// noteVolume waits until the voter is proven, unless it runs where the note says. A volume that was mounted by mistake must not pass for the true one.
 func (n *node) noteVolume(ctx context.Context) error {
-	for !n.voter.HoldsListedKey() {
+	settings := filepath.Dir(n.Settings.Credential)
+	for noted := mark.OnNotedVolume(settings, n.Settings.Data); !noted && !isProven(n.voter.Status()); {
 		if !wait.Sleep(ctx, hearEvery) {
 			return nil
 		}
 	}
-	if err := mark.NoteVolume(filepath.Dir(n.Settings.Credential), n.Settings.Data); err != nil {
+	if err := mark.NoteVolume(settings, n.Settings.Data); err != nil {
 		n.Logger.Warn("this voter cannot note its volume, so it would take a bare mount point for a wiped disk; start it only once that is mounted", "cause", err)
 	}
 	<-ctx.Done()

@@ -11,11 +11,14 @@ import (
 // A certificate would not do, since a peer can put together one that this voter has signed and never sees.
 type Reach struct {
 	KeyID [4]byte // of the seat's listed key, or zero unless the record has followed all that was said under it
-	// End is the first slot beyond its log and its votes for a leader's proposals.
+	// End is the first slot beyond its log and its votes for a leader's proposals that add entries.
 	End position.Position
 	// Contested is the first slot beyond all in which it may have gone past the first step, where another value can win.
 	Contested position.Position
 }
+
+// SameReach in a request leaves the record's as it is. It is for a request on which nothing will be said.
+var SameReach = Reach{KeyID: [4]byte{1}}
 
 // join covers both. It names the key of the one that has come further, and none if that is in doubt.
 func (r Reach) join(q Reach) Reach {

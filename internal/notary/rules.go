@@ -52,7 +52,7 @@ type Record struct {
 	Digest  Digest
 
 	Certified verify.Certificate // the newest that a request has brought, or zero
-	Reach     Reach              // that of the request that brought Digest
+	Reach     Reach              // of all that was said up to Digest, or zero
 }
 
 // First returns the record that allows one first start, for a voter whose key the genesis lists.
@@ -133,7 +133,10 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 	case held.Digest == r.To:
 		return answer(Recorded), nil, nil
 	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
-		held.Digest, held.Reach, held.Certified = r.To, r.Reach, Newer(r.Cluster, held.Certified, r.Certified)
+		held.Digest, held.Certified = r.To, Newer(r.Cluster, held.Certified, r.Certified)
+		if r.Reach != SameReach {
+			held.Reach = r.Reach
+		}
 		return answer(Recorded), &held, nil
 	case held.Digest.Syncs < r.oldest():
 		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.

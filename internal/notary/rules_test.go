@@ -129,3 +129,14 @@ func TestANotaryNamesAKeyOnlyIfNoOtherRecordOfItsVoterHasComeAsFar(t *testing.T)
 		}
 	}
 }
+
+func TestAStartKeepsTheReachAndAVoterThatGivesNoneEndsIt(t *testing.T) {
+	t.Parallel()
+	own := Binding{ID{2}, RecordID{3}}
+	state := State{own.Notary, map[RecordID]Record{own.Record: {Voter: "a", Digest: digest(5, 5), Reach: reach(1, 9, 4)}}}
+	for given, want := range map[Reach]Reach{SameReach: reach(1, 9, 4), {}: {}} {
+		if _, changed, _ := state.Decide("a", Request{Binding: own, From: []Digest{digest(5, 5)}, To: digest(6, 6), Reach: given}); changed.Reach != want {
+			t.Errorf("%v leaves %v", given, changed.Reach)
+		}
+	}
+}

@@ -136,7 +136,6 @@ func (s *session) keepNotarising(ctx context.Context) error {
 
 // connecting comes before a new connection to a peer carries anything.
 func (v *Voter) connecting() {
-	v.metPeer.Store(true)
 	if s := v.session.Load(); s != nil && s.notarised {
 		s.step(s.core.Connecting)
 	}

@@ -87,6 +87,13 @@ func (v *Voter) Heed(c verify.Certificate) {
 	}
 }
 
+// Foresee takes a verified membership, which the log may not have reached.
+func (v *Voter) Foresee(m verify.Membership) {
+	if s := v.session.Load(); s != nil {
+		s.step(func(consensus.Clock) { s.core.Foresee(m) })
+	}
+}
+
 // Resume takes an operator's permit. A false one can fork the log.
 func (v *Voter) Resume(permit consensus.Permit) error {
 	return v.ask(func(c *consensus.Core) error { return c.Resume(permit) })
@@ -143,6 +150,11 @@ func supersededCondition(r consensus.Report) condition {
 		r.Superseded.Epoch, r.Superseded.Size, r.Membership.Epoch), "Let it reach a voter that has that epoch. If none has, the voters have gone back together. " + putBack}
 }
 
+var openLosses = map[rollback.Loss]string{
+	rollback.LossUncovered:  "its notary has recorded votes of its lost disk that neither other disk holds",
+	rollback.LossUnrecorded: "its notary does not know how far its lost disk had voted",
+}
+
 // unprovenCondition says what an unproven voter waits for. Only two proven voters can readmit it without an operator.
 func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	c := condition{"voter_unproven", "this voter needs a new generation from both other voters", "Bring back both other voters. They readmit this one by themselves."}
@@ -154,8 +166,8 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 		c.action = "The voters have gone back together. " + putBack
 		return c
 	}
-	if r.Loss == rollback.LossUncovered {
-		c.detail += "; its notary has recorded votes of its lost disk that neither other disk holds, so the voters do not go on by themselves"
+	if why := openLosses[r.Loss]; why != "" {
+		c.detail += "; " + why + ", so the voters do not go on by themselves"
 	}
 	if mayStartUnattended(r) {
 		c.action = "Bring back both other voters and their notaries. The three then go on by themselves."

@@ -1,6 +1,6 @@
 # K6: a voter that started before its volume was mounted was readmitted as wiped
 
-Partly fixed: not if it cannot write beside its credential, has not yet run this build on that volume, or is given another, empty `--data`. The last is also how a disk is replaced.
+Partly fixed: not if it cannot write beside its credential, has not yet run this build on that volume, or has settings that name another, empty folder. The last is also how a disk is replaced.
 
 **Found by** a model, in an earlier review of the project's known issues.
 
@@ -10,7 +10,8 @@ Partly fixed: not if it cannot write beside its credential, has not yet run this
 
 **Fix.** A voter whose data lies on another file system than its credential notes the mount point in `volume.json` beside the credential. It refuses to start there while nothing is mounted there.
 A wiped or new volume is mounted, so it rejoins by itself as before. With the shipped units the settings lie on the volume, so a node never started without it.
+It also refuses a `--data` with no signing key while the folder that it last used has one.
 
-**Test.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`.
+**Tests.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`, and `TestAMistypedDataFolderCostsAVoterNothing` in `internal/ops/operator`.
 
-**Cost.** To go on without a volume that is gone for good, the operator deletes that file.
+**Cost.** To go on without a volume that is gone for good, the operator deletes that file. To leave a readable folder by `--data`, it renames that.

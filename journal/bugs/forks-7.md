@@ -6,8 +6,11 @@
 
 **Cause.** Every start synced a stamp, which moved the record.
 
-**Fix.** An unproven voter that goes on with a record puts its first sync off until it has reached a peer. A copy that reaches both its notary and another voter still becomes the true disk.
+**Fix.** A voter's syncs move its record only once it is proven or holds a permit. Until then its calls only confirm the record. A first fix put the first sync off until a peer was reached, which two copies defeated together.
 
-**Test.** `TestACopyThatRunsAloneLeavesTheTrueDiskCurrent` in `internal/ops/operator`.
+**Tests.** `TestCopiesThatRunTogetherLeaveTheTrueDisksCurrent` in `internal/ops/operator`, and `TestADiskMovesItsRecordOnlyOnceAQuorumMayCountOnIt` in `internal/testing/sim`.
 
-**Cost.** One sync and one call come after the first connection, and no longer before it.
+**Cost.** One more sync and call when a permit is taken or a key is listed.
+
+**What is left** is inventory-9 and 51: copies of all three that reach their notaries start unattended and certify, so the originals really are out of date.
+A record could refuse a new host without an operator's word. But a container with no host id is a new host after each reboot, so a plain power cut would then need an operator. That was not written.

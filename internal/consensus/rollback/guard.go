@@ -77,13 +77,14 @@ type Guard struct {
 	afterLoss verify.PublicKey // as in Stamp
 	reverted  bool
 
-	origin  *Origin
-	marks   marks
-	counts  counts
-	wait    witnessWait
-	muster  muster
-	record  record
-	reached notary.Reach
+	origin   *Origin
+	marks    marks
+	counts   counts
+	wait     witnessWait
+	muster   muster
+	record   record
+	reached  notary.Reach
+	foreseen verify.Membership
 }
 
 // NewGuard starts from what Assess found. The run is random, and never 0.

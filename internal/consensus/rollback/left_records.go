@@ -15,6 +15,7 @@ type Left []notary.Request
 
 // With returns what a start must make durable before it leaves the request's record.
 func (l Left) With(r notary.Request) Left {
+	r.Reach = notary.Reach{} // The fifth release must be able to read it.
 	return append(slices.DeleteFunc(slices.Clone(l), func(old notary.Request) bool { return old.Binding == r.Binding }), r)
 }
 

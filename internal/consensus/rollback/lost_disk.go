@@ -11,7 +11,7 @@ import (
 // An unattended start needs the third disk only for what it has decided with a peer that may have gone back since, together with
 // its notary. If that disk is lost, its own notary can show that the other two still hold all that it had a part in (R17).
 
-// NoteVote follows each vote for a leader's proposal that is journaled or replayed.
+// NoteVote follows each vote that is journaled or replayed, for a leader's proposal that may add entries.
 func (g *Guard) NoteVote(at position.Position) {
 	g.reached.End = position.Latest(g.reached.End, at.Plus(1))
 }
@@ -29,32 +29,43 @@ func (g *Guard) reach() notary.Reach {
 	r := g.reached
 	r.End = position.Latest(r.End, g.voter.Next())
 	if g.Vouched() {
-		r.KeyID = g.listedKeyID()
+		r.KeyID = verify.KeyID(g.voter.Seat(), g.listed(g.voter.Seat()))
 	}
 	return r
 }
 
-func (g *Guard) listedKeyID() [4]byte { return verify.KeyID(g.voter.Seat(), g.listed(g.voter.Seat())) }
+// Foresee takes a membership that a peer has proved. An empty disk would otherwise have to copy the log to learn which key it has lost.
+func (g *Guard) Foresee(m verify.Membership) {
+	if m.Epoch > g.foreseen.Epoch {
+		g.foreseen = m
+	}
+}
 
 // Loss is how a voter that has lost its disk stands in an unattended start.
 type Loss int
 
 // The standings of a loss.
 const (
-	// LossUnweighed: there is no loss, or the notary does not know how far the lost disk had come, or the peers cannot be compared with that.
+	// LossUnweighed: there is no loss, or the peers could not start beside it, or need not.
 	LossUnweighed Loss = iota
 	// LossCovered: both peers are vouched for, and their disks hold every slot that the lost one had a part in.
 	LossCovered
 	// LossUncovered: the lost disk had a part in a slot that they do not hold. One of them may have given a receipt for it, and gone back.
 	LossUncovered
+	// LossUnrecorded: the notary does not know how far the lost disk had come.
+	LossUnrecorded
 )
 
 // WeighLoss compares the peers' disks with what the notary has recorded of the lost one. A peer's vote is enough for a slot in which
 // the lost disk only voted too, since two votes decide it. A contested slot must be certified.
 // A disk that is lost and still has the listed key was not refused by its notary, so that has gone back with it.
 func (g *Guard) WeighLoss() Loss {
-	if !g.HasNotary() || !g.seated() || g.proven() || slices.Contains(g.voter.Keys(), g.listed(g.voter.Seat())) {
+	if !g.HasNotary() || !g.seated() || g.proven() || !g.Lost() {
 		return LossUnweighed
+	}
+	members, me := g.voter.Members(), g.voter.Seat()
+	if g.foreseen.Epoch > members.Epoch {
+		members = &g.foreseen
 	}
 	certified, held, proven := g.voter.Next(), g.voter.Next(), 0
 	for _, seat := range g.peers() {
@@ -63,11 +74,13 @@ func (g *Guard) WeighLoss() Loss {
 			return LossUnweighed
 		}
 		certified, held = position.Latest(certified, word.Certified), position.Latest(held, word.Held)
-		proven += count(word.Key == g.listed(seat))
+		proven += count(word.Key == members.Seats[seat].Key)
 	}
-	switch lost := g.record.Reach; {
-	case lost.KeyID != g.listedKeyID() || proven == 2: // Two proven peers readmit it.
+	switch lost, listed := g.record.Reach, members.Seats[me].Key; {
+	case proven == 2: // They readmit it.
 		return LossUnweighed
+	case lost.KeyID != verify.KeyID(me, listed) || slices.Contains(g.voter.Keys(), listed):
+		return LossUnrecorded
 	case held.Before(lost.End) || certified.Before(lost.Contested):
 		return LossUncovered
 	}

@@ -105,7 +105,7 @@ func (g *Guard) Stamp(record uint64) Stamp {
 // BeginSync comes just before the Stamp that ends a sync, and returns what the mark may say once that record is durable.
 // Permitted says that the voter holds a permit.
 func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
-	if g.HasNotary() {
+	if g.HasNotary() && (g.record.relied || g.Lost()) {
 		g.nextDigest(record)
 	}
 	m, stamp := &g.marks, Write{g.marks.run, record}
@@ -119,8 +119,8 @@ func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
 // Durable takes what BeginSync returned, once the disk and the notary have that record.
 func (g *Guard) Durable(mark Mark) {
 	assert(mark.Run == g.marks.run && mark.Count > g.marks.synced.Count, "R9: a mark never goes back")
-	assert(!g.HasNotary() || g.record.asked != g.record.recorded, "R16: a mark names only what the notary has recorded")
-	g.record.recorded = g.record.asked
+	assert(!g.HasNotary() || g.record.calling, "R16: a mark names only what the notary has recorded")
+	g.record.recorded, g.record.calling = g.record.asked, false
 	g.marks.synced, g.counts.marked = mark, mark.Counts.Own
 }
 

@@ -34,7 +34,7 @@ type Claim struct {
 func StartRequest(cluster verify.ClusterID, binding notary.Binding, last Stamp) notary.Request {
 	r := notary.Request{Cluster: cluster, Binding: binding}
 	if last.Claim.Record == binding.Record {
-		r.From, r.To = last.Claim.From, last.Claim.To
+		r.From, r.To, r.Reach = last.Claim.From, last.Claim.To, notary.SameReach
 	}
 	return r
 }
@@ -66,6 +66,8 @@ type record struct {
 	asked    notary.Digest // that of the last call
 	synced   notary.Digest
 	newest   notary.Digest // that of the last sync that has begun
+	calling  bool
+	relied   bool // a quorum may count this core's answers
 
 	// The newest certificate that is journaled, that the last sync to begin covers, and that the last to finish does.
 	certified struct{ written, newest, synced verify.Certificate }
@@ -107,6 +109,13 @@ func (g *Guard) Absorb(put func(*wire.Writer)) {
 	r.sum, r.scratch = sha256.Sum256(w), w
 }
 
+// BeRelied has every later sync move the record, and reports whether that is news. To move it makes every other disk of this voter
+// a lost one. So a disk that no quorum counts on yet, such as a copy in a rehearsal, only has the notary confirm where the record stands.
+func (g *Guard) BeRelied() (news bool) {
+	news, g.record.relied = !g.record.relied, true
+	return news
+}
+
 // nextDigest gives the sync that begins now a digest of all that has been absorbed.
 func (g *Guard) nextDigest(record uint64) {
 	r := &g.record
@@ -138,8 +147,8 @@ func (g *Guard) Synced() {
 // Ask returns the call that has the notary record the last finished sync.
 func (g *Guard) Ask() notary.Request {
 	r := &g.record
-	assert(r.asked == r.recorded && r.synced.Syncs > r.recorded.Syncs, "R16: one call runs at a time, for a sync that has finished")
-	r.asked = r.synced
+	assert(!r.calling, "R16: one call runs at a time")
+	r.asked, r.calling = r.synced, true
 	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Reach: r.reach.synced, Certified: r.certified.synced}
 }
 

@@ -41,6 +41,8 @@ type Request struct {
 	// Enclosure asks a voter to log the revocations of a Reminder.
 	Enclosure *Enclosure `json:"enclosure,omitempty"`
 	enclosed  []byte
+	// Memberships asks a notary for the handovers alone.
+	Memberships bool `json:"memberships,omitempty"`
 	// Testimony asks for nothing. It comes from a learner whose credential the node may refuse.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	"tally/internal/voter"
 )
 
 // leftName is a file in the folder that a node's settings name, with the folder that --data last gave it instead.
@@ -41,16 +43,41 @@ func noteFolder(usual, used string) error {
 	return disk.WriteFile(disk.OS{}, note, []byte(used))
 }
 
-// noteFolderOrWarn does not wait long, since the node may have left that folder because its disk hangs.
-func noteFolderOrWarn(logger *slog.Logger, usual, used string) {
+// unlessHung does not wait long, since the node may have left a folder because its disk hangs.
+func unlessHung(work func() error) error {
 	const patience = 5 * time.Second
-	done, err := make(chan error, 1), os.ErrDeadlineExceeded
-	go func() { done <- noteFolder(usual, used) }()
+	done := make(chan error, 1)
+	go func() { done <- work() }()
 	select {
-	case err = <-done:
+	case err := <-done:
+		return err
 	case <-time.After(patience):
+		return os.ErrDeadlineExceeded
 	}
-	if err != nil {
+}
+
+// checkNotAstray refuses a voter a folder with no keys while the one that it last used has them. That is a mistyped or forgotten --data,
+// and its peers would readmit it as wiped, which makes the true folder a lost one.
+func checkNotAstray(usual, used string) error {
+	err := unlessHung(func() error {
+		last := usual
+		if left, err := os.ReadFile(filepath.Join(usual, leftName)); err == nil {
+			last = string(left)
+		}
+		if keys, _ := voter.PublicKeys(disk.OS{}, last); len(keys) == 0 || voter.HasKeys(disk.OS{}, used) { // Keys that cannot be read are a reason to leave.
+			return nil
+		}
+		return fmt.Errorf("%s holds no signing key, and this voter's is still in %s; start it with --data %[2]s. "+
+			"To give that folder up and start as a wiped voter, rename it or take its disk away", used, last)
+	})
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	return err
+}
+
+func noteFolderOrWarn(logger *slog.Logger, usual, used string) {
+	if err := unlessHung(func() error { return noteFolder(usual, used) }); err != nil {
 		logger.Warn("the folder in the settings could not be told where the node runs; give --data to backup, restore and successor", "folder", usual, "error", err)
 	}
 }

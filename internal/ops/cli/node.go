@@ -63,6 +63,11 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 		if err := override(settingFlags(role, &settings), command.Flags()); err != nil {
 			return err
 		}
+		if role == pki.Voter {
+			if err := checkNotAstray(usual, settings.Data); err != nil {
+				return err
+			}
+		}
 		noteFolderOrWarn(a.logger(options.verbose), usual, settings.Data)
 		return a.runNode(command.Context(), role, settings, options)
 	}

@@ -3,7 +3,6 @@
 package operator_test
 
 import (
-	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -12,22 +11,6 @@ import (
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 )
-
-func TestAStartOnAnEmptyMountCostsAVoterNothing(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{})
-	mistaken := c.Voters[2]
-	mistaken.Stop()
-	mistaken.Start("--data", t.TempDir())
-	mistaken.AwaitReady()
-	mistaken.Stop()
-	c.Voters[1].Kill()
-	mistaken.Start()
-	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	if _, err := save(ctx, c, "pay Alice"); err != nil {
-		knownbugs.Show(t, "back on its true disk, it makes no quorum with a peer: %v", err)
-	}
-}
 
 // mustTakeTheWord shows the bug if tally resume misses its witness.
 func mustTakeTheWord(t *testing.T, c *testcluster.Cluster) {

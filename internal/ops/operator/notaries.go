@@ -94,7 +94,7 @@ func (n Node) lacksVeto() string {
 	case n.Status == nil:
 		return "it does not answer"
 	case keepsNoCertificate(n.Status):
-		return fmt.Sprintf("its build %s keeps no certificate, so it cannot veto restored disks", n.Version)
+		return fmt.Sprintf("its build %s keeps no certificate, so it cannot veto restored disks", n.Status.GetVersion())
 	}
 	return ""
 }

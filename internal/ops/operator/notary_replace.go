@@ -10,6 +10,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/node/config"
+	"tally/verify"
 )
 
 // Notarized describes a voter that votes under a notary.
@@ -132,6 +133,8 @@ func (o *Operator) checkNotary(ctx context.Context, cluster Cluster, voter Node,
 		return fmt.Errorf("the notary must be running (tally notary --config ...): %w", err)
 	case status.GetNotary() == nil:
 		return fmt.Errorf("%s at %s is no notary; make one with: tally credentials issue NAME --role notary --address HOST:PORT", status.GetName(), address)
+	case keepsNoCertificate(status) && max(cluster.rules(), cluster.comingRules) >= verify.FifthRules:
+		return fmt.Errorf("upgrade %s first: %s", status.GetName(), Node{Status: status}.lacksVeto())
 	}
 	taken := cluster.notaryAt(address, status.GetName())
 	for _, other := range cluster.Voters {
@@ -173,6 +176,7 @@ func (o *Operator) CheckNotaries(ctx context.Context, u Upgrade, notaries map[st
 			return fmt.Errorf("seat %s has no notary, and every seat needs one if any has", voter.Seat)
 		}
 	}
+	u.cluster.comingRules = u.Newest.Rules
 	return o.checkEach(ctx, u.cluster, notaries)
 }
 

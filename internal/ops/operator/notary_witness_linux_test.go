@@ -235,3 +235,40 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 		})
 	}
 }
+
+func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old, two, sound := c.Notaries[:2], c.Voters[:2], c.Notaries[2]
+	each(old, (*testcluster.Node).Kill)
+	each(two, (*testcluster.Node).Stop)
+	goBack := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory()}
+	each(slices.Concat(old, two), func(n *testcluster.Node) { goBack = append(goBack, testcluster.RawCopy(t, n.Dir)) }) // with ca.pem and the log
+	each(two, start)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	sitting := []*testcluster.Node{c.Voters[2]}
+	for _, n := range two {
+		next := c.AddNode(n.Name+"2", pki.Voter)
+		next.Start()
+		c.MustRun("replace", n.Name, "--with", next.Address)
+		n.Kill()
+		sitting = append(sitting, next)
+	}
+	each(two, func(n *testcluster.Node) { c.MustRun("credentials", "revoke", n.Name, "--dir", c.Dir) })
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(sound.DataDir, "handovers.json"))
+		return err
+	})
+	each(append(sitting, sound), (*testcluster.Node).Kill)
+	for _, back := range goBack {
+		back()
+	}
+	sound.Start()
+	each(slices.Concat(old, two), start)
+	c.Await(func() error {
+		if logs := two[0].Log() + two[1].Log(); !strings.Contains(logs, "has gone back to a snapshot") && !strings.Contains(logs, "retired") {
+			return errors.New("both pass for current")
+		}
+		return nil
+	})
+}

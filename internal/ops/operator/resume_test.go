@@ -318,15 +318,18 @@ func TestAMistakenStartOnAnEmptyMountSpoilsNothing(t *testing.T) {
 			c := testcluster.Start(t, testcluster.Options{})
 			receipt, mistaken := mustSave(t, c, "pay Alice"), c.Voters[1:]
 			each(mistaken, (*testcluster.Node).Kill)
+			mount := map[*testcluster.Node]func(){}
 			for _, n := range mistaken {
 				if rebooted {
 					reboot(t, n)
 				}
-				n.Start("--data", t.TempDir())
+				mount[n] = testcluster.RawCopy(t, n.DataDir)
+				n.Wipe()
+				n.Start()
 			}
 			c.AwaitAlarm("a", "two_voters_lost")
 			c.MustFail(exitVetoed, resume("--no-witnesses"), "has lost data")
-			each(mistaken, func(n *testcluster.Node) { n.Stop(); n.Start() })
+			each(mistaken, func(n *testcluster.Node) { n.Stop(); mount[n](); n.Start() })
 			c.MustRun(resume("--no-witnesses")...)
 			mustSave(t, c, "pay Bob")
 			c.AwaitCleared("two_voters_lost")

@@ -41,6 +41,8 @@ type Cluster struct {
 	LackTrust []string `json:"lack_trust"`
 
 	Memberships []*tallyv1.Membership `json:"-"` // the newest ones, oldest first
+
+	comingRules uint64 // those of an upgrade that is about to be finished
 }
 
 // Node is one voter, learner or notary.

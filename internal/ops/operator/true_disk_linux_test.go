@@ -46,13 +46,32 @@ func TestACopyThatRunsAloneLeavesTheTrueDiskCurrent(t *testing.T) {
 	mustSave(t, c, "pay Alice")
 }
 
+func TestCopiesThatRunTogetherLeaveTheTrueDisksCurrent(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	putBack, copies := copyStoppedDisks(t, c.Voters), c.Voters[:2]
+	for range 2 {
+		each(copies, func(n *testcluster.Node) { n.Start("--mark-dir", testcluster.MemoryDir(t)) })
+		each(copies, func(n *testcluster.Node) { awaitAlarmSaying(c, n, "voter_unproven", "(unproven)") })
+		each(copies, (*testcluster.Node).Stop)
+	}
+	putBack()
+	each(c.Voters, start)
+	mustSave(t, c, "pay Alice")
+}
+
 func TestAStartOnAnEmptyFolderLeavesTheNoteOfTheTrueVolume(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})
+	mustKeepTheNote(t, c, c.Voters[0].Wipe)
+}
+
+func mustKeepTheNote(t *testing.T, c *testcluster.Cluster, mountWrong func()) {
+	t.Helper()
 	each(c.Voters, (*testcluster.Node).Kill)
 	path, note := filepath.Join(c.Voters[0].Dir, mark.VolumeFile), `{"data":"/true/data","mounted_at":"/true"}`
 	testkit.Must(t, os.WriteFile(path, []byte(note), 0o600))
-	c.Voters[0].Wipe()
+	mountWrong()
 	runAlone(c.Voters[:1])
 	if now, err := os.ReadFile(path); string(now) != note {
 		t.Errorf("the note is now %q, %v", now, err)
@@ -110,4 +129,30 @@ func TestAPowerCutThatCostsOneVoterItsDiskNeedsNoOperator(t *testing.T) {
 	lost.Start()
 	mustSave(t, c, "pay Bob")
 	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+}
+
+func TestAMistypedDataFolderCostsAVoterNothing(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	mistaken, empty := c.Voters[2], t.TempDir()
+	mistaken.Stop()
+	c.MustFail(1, []string{"voter", "--config", mistaken.Dir, "--mark-dir", mistaken.MarkDir, "--data", empty}, "start it with --data "+mistaken.DataDir)
+	c.Voters[1].Kill()
+	mistaken.Start()
+	mustSave(t, c, "pay Alice")
+
+	c.Voters[1].Start()
+	mistaken.Stop()
+	testkit.Must(t, os.Rename(mistaken.DataDir, mistaken.DataDir+".old"))
+	mistaken.Start("--data", empty)
+	mistaken.AwaitReady()
+}
+
+func TestAStartOnAnOldCopyLeavesTheNoteOfTheTrueVolume(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	mountOld := copyStoppedDisks(t, c.Voters[:1])
+	c.Voters[0].Start()
+	c.MustRun("status", "--wait")
+	mustKeepTheNote(t, c, mountOld)
 }

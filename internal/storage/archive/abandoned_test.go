@@ -45,3 +45,16 @@ func TestANodeThatWasLeftBehindReplacesNoSealOfTheSuccessor(t *testing.T) {
 		t.Errorf("the seal is of cluster %v, after a save that gave %v", sealer, err)
 	}
 }
+
+func TestTheSealOfASuccessorThatWasGivenUpIsNotCalledDamaged(t *testing.T) {
+	folder, log := t.TempDir(), logtest.New("given up")
+	log.Fill(5)
+	second := log.Successor()
+	log.Fill(5)
+	first := log.Successor()
+	first.Fill(pack)
+	save(t, logtest.Must(archive.Open(folder, first.Genesis)), sourceOf(first), 0, pack)
+	if _, err := logtest.Must(archive.Open(folder, second.Genesis)).Newest(t.Context()); !errors.Is(err, archive.ErrConflict) || errors.Is(err, archive.ErrDamaged) {
+		t.Errorf("it gives %v", err)
+	}
+}

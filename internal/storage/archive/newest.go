@@ -24,7 +24,9 @@ func (a *Archive) NewestPast(ctx context.Context, passOver func(size uint64, s S
 		if errors.Is(err, errAbandoned) || (err == nil || lost(err)) && passOver(size, sealed, err) {
 			continue
 		}
-		if unusable(err) {
+		if errors.Is(err, errForeignSeal) {
+			err = fmt.Errorf("%w in %s, which another cluster has sealed; if that is a successor which was given up, move it away, and the earlier seals will count", ErrConflict, a.name("seals", size))
+		} else if unusable(err) {
 			err = fmt.Errorf("%w; if that cannot be mended, move %s away, and the earlier seals will count", err, a.name("seals", size))
 		}
 		return sealed, err

@@ -59,6 +59,13 @@ func NoteVolume(settings, data string) error {
 	return nil
 }
 
+// OnNotedVolume reports whether the data folder's file system is mounted where the note says.
+func OnNotedVolume(settings, data string) bool {
+	var noted volume
+	at, err := mountOf(data)
+	return err == nil && jsonfile.Read(filepath.Join(settings, VolumeFile), &noted) == nil && noted.Mounted == at
+}
+
 // CheckVolume refuses a data folder whose noted volume is not mounted, unless a link now leads to the named file in another place.
 // What lies beneath the mount point itself shows nothing: it may be left from before the volume.
 func CheckVolume(settings, data, sign string) error {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tally/internal/net/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
@@ -119,6 +120,11 @@ func TestAnUpgradeIsNotFinishedBesideANotaryThatGivesNoVeto(t *testing.T) {
 	r.MustFail(4, []string{"upgrade", "finish", "--leave-learners"}, old.Name, "keeps no certificate")
 	r.stop(syscall.SIGTERM, old)
 	old.Start()
+	r.MustRun("status", "--wait")
+	spare := r.AddNode("spare", pki.Notary)
+	r.Notaries = append(r.Notaries, spare)
+	r.start(spare)
+	r.AwaitFailure(1, []string{"upgrade", "finish", "--notary", "a=" + spare.Address}, "upgrade spare first")
 	r.finishUpgrade()
 
 	old.Stop()

@@ -68,8 +68,8 @@ func TestALostDisksNotaryKnowsOfItsLastVote(t *testing.T) {
 	t.Run("in which the third has voted for a value that lost", func(t *testing.T) {
 		t.Parallel()
 		s := newNotarised(t)
-		term := s.report(b).Term
-		play(s, b, c, a, 35*ms, func() bool { return s.report(b).Term > term })
+		was := s.machines[c].introduction().Reach.Contested
+		play(s, b, c, a, 35*ms, func() bool { return s.machines[c].introduction().Reach.Contested != was })
 	})
 }
 
@@ -86,4 +86,34 @@ func TestAnUnattendedStartDoesNotWaitForAVoterToCatchUp(t *testing.T) {
 	s.wantReceipts(5*time.Second, s.machines[a], s.machines[b])
 	s.machines[c].fetching = false
 	s.wantReceipts(3*time.Second, s.machines...)
+}
+
+func TestAnUnattendedStartDoesNotWaitForAnEmptyDiskToReachItsLastKey(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.cutPower(nil)
+	s.wantReceipts(3*time.Second, s.machines...)
+	s.haltAll()
+	s.cutPower(nil)
+	wiped := s.machines[c]
+	wiped.disk, s.noFeed = disk{}, true
+	switchOn(s.machines...)
+	s.noFeed, wiped.fetching = false, true
+	wiped.core.Foresee(s.report(a).Membership)
+	s.wantReceipts(5*time.Second, s.machines[a], s.machines[b])
+}
+
+func TestTheLoneVotesOfAnIdleLeaderAreNoLoss(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.pace = 3 * time.Second
+	s.pass(time.Second)
+	s.machines[b].halt()
+	s.machines[c].halt()
+	s.pass(time.Second)
+	s.haltAll()
+	s.cutPower(nil)
+	s.machines[a].disk, s.pace = disk{}, 20*ms
+	switchOn(s.machines...)
+	s.wantReceipts(5*time.Second, s.machines...)
 }

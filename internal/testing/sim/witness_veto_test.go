@@ -173,3 +173,28 @@ func TestAWitnessHasItsTimeWhenTwoNotariesReturn(t *testing.T) {
 	s.pass(5 * time.Second)
 	s.wantStandstill(10 * time.Second)
 }
+
+func TestADiskMovesItsRecordOnlyOnceAQuorumMayCountOnIt(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.haltAll()
+	s.cutPower(nil)
+	m := s.machines[a]
+	_, records, _ := m.disk.read()
+	original := rollback.StartRequest(s.truth.genesis.ID(), s.bindings[m.disk.keys[0]], consensus.LastStamp(records))
+	wantVerdict := func(want notary.Verdict) {
+		t.Helper()
+		s.pass(time.Second)
+		if answer, _, _ := m.notary.Decide(m.identity, original); answer.Verdict != want {
+			t.Errorf("the disk that was copied gets the verdict %d", answer.Verdict)
+		}
+	}
+	switchOn(s.machines[:c]...)
+	wantVerdict(notary.Recorded)
+	m.crash()
+	wantVerdict(notary.Recorded)
+	permit := consensus.Permit{ID: 1, Epoch: s.report(a).Membership.Epoch}
+	permit.Keys[a] = m.core.Disk().Key
+	m.step(func(consensus.Clock) { must(0, m.core.Resume(permit)) })
+	wantVerdict(notary.Stale)
+}

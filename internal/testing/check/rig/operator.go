@@ -54,7 +54,7 @@ func (r *Rig) bereave(n *node) (readmitted func()) {
 }
 
 // amidLoss reports that the schedule has destroyed the data of a seat's voter or notary, and that its notary answers and does not vouch.
-// R17 then asks for the operator.
+// R17 then asks for the operator. If only the voter's disk is lost, that voter must itself have found that the others' do not cover it.
 func (r *Rig) amidLoss(ctx context.Context) bool {
 	bereft := r.bereft.Load()
 	return bereft != nil && slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
@@ -62,7 +62,10 @@ func (r *Rig) amidLoss(ctx context.Context) bool {
 			return false
 		}
 		status, err := r.status(ctx, n)
-		return err == nil && len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
+		if err != nil || n == bereft && r.upgraded.Load() && !strings.Contains(fmt.Sprint(status.Alarms), "do not go on by themselves") {
+			return false
+		}
+		return len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tally/internal/base/wait"
@@ -29,6 +30,17 @@ func (c *Cluster) Unvouched(ctx context.Context, seat scenario.Region) bool {
 	status, _ := c.Holder(seat).Status(ctx)
 	link := status.GetVoter().GetNotary()
 	return len(status.GetVoter().GetKey()) > 0 && link.GetProblem() == "" && !link.GetVouches()
+}
+
+// Uncovered reports whether a seat's holder has found that the other disks may lack votes of its lost one.
+func (c *Cluster) Uncovered(ctx context.Context, seat scenario.Region) bool {
+	status, _ := c.Holder(seat).Status(ctx)
+	for _, alarm := range status.GetAlarms() {
+		if strings.Contains(alarm.GetDetail(), "do not go on by themselves") {
+			return true
+		}
+	}
+	return false
 }
 
 // Resume runs "tally resume". The lab's power cut is no reboot, so its voters take it for a move to another host.

@@ -78,6 +78,8 @@ func (p *player) land(ctx context.Context, b *blow) {
 		defer p.bereft.add(b.seat, -1)
 	}
 	if b.loss != nil && b.notaries {
+		p.reset.add(b.seat, 1)
+		defer p.reset.add(b.seat, -1)
 		defer p.awaitNewKey(ctx, b.seat)()
 	}
 	began := p.began(b.play)

@@ -34,7 +34,8 @@ func (s *shaken) list() map[scenario.Region]int {
 }
 
 // attend plays the operator, who resumes the cluster only when the scenario itself has left two voters unproven.
-// With notaries, one must also lack its notary's word after a loss of data. After any other fault the voters must recover alone.
+// With notaries, one's notary must also have lost its data, or one have lost votes that no other disk holds.
+// After any other fault the voters must recover alone.
 func (p *player) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*pollEvery) {
 		seats, waiting := p.shaken.list(), 0
@@ -48,7 +49,9 @@ func (p *player) attend(ctx context.Context) {
 				waiting++
 			}
 		}
-		unvouched := func(seat scenario.Region) bool { return p.Unvouched(ctx, seat) }
+		unvouched := func(seat scenario.Region) bool {
+			return p.Uncovered(ctx, seat) || p.reset.list()[seat] > 0 && p.Unvouched(ctx, seat)
+		}
 		if waiting < 2 || !p.Scenario.NoNotaries && !slices.ContainsFunc(slices.Collect(maps.Keys(p.bereft.list())), unvouched) {
 			continue
 		}

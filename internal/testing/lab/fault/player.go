@@ -59,6 +59,7 @@ type player struct {
 	backups []*backup
 	shaken  shaken
 	bereft  shaken // the seats whose voter or notary has lost data, until they vote again
+	reset   shaken // those of them where it was the notary
 
 	mu       sync.Mutex // guards what follows, and each play's record
 	failures []string

@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""A restore is rehearsed: copies of two stopped voters run on other hosts, where they reach their notaries and each other. Then the true disks start.
-CONTROL=1 runs the copies one at a time."""
+"""A restore is rehearsed: copies of all three stopped voters run on other hosts, where they reach their notaries and each other. Then the true disks start.
+CONTROL=1 runs at most two copies at a time."""
 from notarylib import *
 
 
 def scenario():
     c = Notarised().up()
     c.stop(*"abc")
-    c.copy(*"ab")
-    for together in ("a", "b") if CONTROL else ("ab",):
+    c.copy(*"abc")
+    for together in ("ab", "c") if CONTROL else ("abc",):
         for name in together:
             c.away[name] = name + "-image"
             c.start(name, "--mark-dir", tempfile.mkdtemp(dir="/dev/shm"))

@@ -1,0 +1,80 @@
+package enrol
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tally/internal/base/jsonfile"
+	"tally/internal/net/frame"
+	"tally/internal/net/transport"
+	"tally/verify"
+)
+
+// mostShown bounds an answer to a stranger. The first handover already proves that its epoch is over.
+const mostShown = 16
+
+// Memberships are the handovers that a node with no log has learned. It shows them to anybody, as other nodes do, since they prove themselves.
+// Retired voters that come back on old disks may have no credential that it takes. It is safe for concurrent use.
+type Memberships struct {
+	path    string
+	saving  sync.Mutex
+	history atomic.Pointer[verify.History]
+}
+
+// RecallMemberships takes a file that is missing, damaged or another cluster's for none. The voters prove them again.
+func RecallMemberships(path string, genesis verify.Genesis) (*Memberships, error) {
+	var handovers []verify.Handover
+	_ = jsonfile.Read(path, &handovers)
+	history, err := verify.NewHistory(genesis, handovers...)
+	if err != nil {
+		history, err = verify.NewHistory(genesis)
+	}
+	m := &Memberships{path: path}
+	m.history.Store(history)
+	return m, err
+}
+
+// Keep takes a verified history, if it is newer.
+func (m *Memberships) Keep(history *verify.History) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if history.Membership().Epoch <= m.history.Load().Membership().Epoch {
+		return nil
+	}
+	m.history.Store(history)
+	return jsonfile.Write(m.path, history.Handovers(), 0o644)
+}
+
+// Serve is the handler of [transport.Join]. It answers only AskMemberships.
+func (m *Memberships) Serve(conn net.Conn) {
+	var request Request
+	raw, err := frame.Read(conn, nil, MaxRequest)
+	if err != nil || json.Unmarshal(raw, &request) != nil || !request.Memberships {
+		return
+	}
+	later := slices.DeleteFunc(m.history.Load().Handovers(), func(h verify.Handover) bool { return uint64(h.Membership.Epoch) <= request.KnownEpoch })
+	raw, _ = json.Marshal(Response{Handovers: later[:min(len(later), mostShown)]}) // It holds only plain values.
+	_ = frame.Write(conn, raw)                                                     // The caller asks again.
+}
+
+// AskMemberships has a notary prove some memberships after the known ones, and returns the certificate of the last handover.
+func AskMemberships(ctx context.Context, dial transport.DialFunc, address string, known *verify.History) (verify.Certificate, *verify.History, error) {
+	var answer struct {
+		Handovers json.RawMessage `json:"handovers"`
+	}
+	request := Request{Cluster: known.Genesis().ID(), KnownEpoch: uint64(known.Membership().Epoch), Memberships: true}
+	if err := exchange(ctx, dial, address, request, json.Unmarshal, &answer); err != nil {
+		return verify.Certificate{}, nil, err
+	}
+	history, err := followHandovers(ctx, known, answer.Handovers)
+	if err != nil || history.Membership().Epoch == known.Membership().Epoch {
+		return verify.Certificate{}, nil, fmt.Errorf("%s proves no later membership", address)
+	}
+	handovers := history.Handovers()
+	return handovers[len(handovers)-1].Certificate, history, nil
+}
