@@ -71,7 +71,7 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 			break
 		}
 		entry, movement, step, err := r.movement(ctx, request, index, by)
-		if err != nil && len(page.GetEntries()) > 0 { // The next page starts with this entry.
+		if err != nil && request.GetHurry() && len(page.GetEntries()) > 0 { // The next page starts with this entry.
 			break
 		}
 		if err != nil {

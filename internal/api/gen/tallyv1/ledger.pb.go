@@ -718,7 +718,7 @@ type GetHistoryRequest struct {
 	DownTo uint64 `protobuf:"varint,8,opt,name=down_to,json=downTo,proto3" json:"down_to,omitempty"`
 	// Leave out the hashes that a proof shares with the one before it. See Movement.
 	Compact bool `protobuf:"varint,9,opt,name=compact,proto3" json:"compact,omitempty"`
-	// End the page early if it takes the node over a second, as entries in the archive can.
+	// End the page early if it takes the node over a second, as entries in the archive can, or before an entry that it cannot read.
 	// Also leave out the entry below down_to if the node has pruned it and the next one has a line.
 	Hurry bool `protobuf:"varint,10,opt,name=hurry,proto3" json:"hurry,omitempty"`
 	// End the page before an entry that the node has pruned. If that is the page's first, the error is OUT_OF_RANGE.
