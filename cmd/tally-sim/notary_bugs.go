@@ -55,6 +55,8 @@ var notaryBugs = []trial{
 
 	{breaks("R17", "take any disk whose notary is new for marked", guard+"notary_record.go",
 		" && g.listed(g.voter.Seat()) == g.marks.givenUp", ""), test(simulator, "TestAVoterWhoseNotaryIsLost")},
+	{breaks("R17", "take a mark that nobody has watched", guard+"unattended_start.go",
+		" && (!g.proven() || g.Watches(seat))", ""), test(simulator, "TestAVoterWhoseNotaryIsLost")},
 	{breaks("R17", "vouch for a key that another notary had", guard+"notary_record.go",
 		" && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))", ""), test(simulator, "TestTwoNotariesThatForget")},
 	{breaks("R17", "start with two disks that are vouched for", guard+"unattended_start.go",

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -17,11 +18,10 @@ import (
 )
 
 // notaries leads each of a voter's requests to the appointed notary, but for those of a record that it still uses at its former one.
-// Nobody changes one after it is made.
 type notaries struct {
 	node      *node
 	appointed *remote.Client
-	former    *remote.Client // or nil
+	former    atomic.Pointer[remote.Client] // or nil
 
 	whom *appointment.Identity
 	kept appointment.Former
@@ -29,8 +29,8 @@ type notaries struct {
 
 // inUse is the notary that the voter's votes wait for.
 func (n *notaries) inUse() *remote.Client {
-	if n.former != nil && n.node.voter.Record().Record == n.kept.Record {
-		return n.former
+	if former := n.former.Load(); former != nil && n.node.voter.Record().Record == n.kept.Record {
+		return former
 	}
 	return n.appointed
 }
@@ -45,8 +45,13 @@ func (n *notaries) Call(ctx context.Context, r notary.Request) (notary.Answer, e
 func (n *notaries) Introduction() notary.Introduction { return n.inUse().Introduction() }
 
 func (n *notaries) close() {
-	if n.appointed.Close(); n.former != nil {
-		n.former.Close()
+	n.appointed.Close()
+	n.dropFormer()
+}
+
+func (n *notaries) dropFormer() {
+	if former := n.former.Swap(nil); former != nil {
+		former.Close()
 	}
 }
 
@@ -54,7 +59,7 @@ func (n *notaries) close() {
 func (l *notaryLink) keepChanging(ctx context.Context) {
 	for failing := false; wait.Sleep(ctx, notaryEvery); {
 		n, record := l.notaries.Load(), l.node.voter.Record()
-		if n == nil || record.Record != n.kept.Record && record != (notary.Binding{}) {
+		if n == nil || (record.Record != n.kept.Record || n.former.Load() == nil) && record != (notary.Binding{}) {
 			continue
 		}
 		err := l.node.voter.ChangeNotary(ctx, record, n.appointed)
@@ -107,9 +112,12 @@ func (l *notaryLink) planChange(ctx context.Context, next remote.Status) (none a
 	}
 	if n != nil && voter.HoldsListedKey() {
 		present := l.greet(ctx, n.inUse().Status().Address)
-		if present.Address != next.Address && present.Problem == nil && present.Notary == record.Notary {
+		if present.Problem == nil && present.Notary == record.Notary {
 			if taking := n.appointed.Status().Address; taking != present.Address && taking != next.Address && l.greet(ctx, taking).Serves {
 				return none, fmt.Errorf("this voter is still taking the notary at %s", taking)
+			}
+			if present.Address == next.Address {
+				return none, nil
 			}
 			return appointment.Former{Address: present.Address, Name: present.Name, Record: record.Record}, nil
 		}

@@ -70,7 +70,7 @@ func (l *notaryLink) connect() *notaries {
 		return n.whom.Vet(name, i, r)
 	})
 	if n.kept != (appointment.Former{}) {
-		n.former = remote.NewClient(via, n.kept.Address, cluster, n.kept.Vet)
+		n.former.Store(remote.NewClient(via, n.kept.Address, cluster, n.kept.Vet))
 	}
 	l.notaries.Store(n)
 	return n
@@ -184,6 +184,10 @@ func (l *notaryLink) reconcile() (changes []verify.Change, err error) {
 			l.book.HeedSetting()
 		}
 		changes, err = l.book.Reconcile(l.node.replica.Facts())
+		// The log names the notary of the listed key, since that is the one to ask after a loss of this disk.
+		if n := l.notaries.Load(); n != nil && n.inUse() != n.appointed {
+			changes = nil
+		}
 		return err
 	})
 	return changes, err
@@ -193,7 +197,11 @@ func isProven(s voter.Status) bool { return s.Seat >= 0 && s.Seats[s.Seat].Prove
 
 func (l *notaryLink) follow() {
 	old := l.notaries.Load()
-	if l.book.Notary() == nil || old != nil && old.whom == l.book.Notary() && old.kept == l.book.Former() {
+	switch same := old != nil && old.whom == l.book.Notary(); {
+	case same && l.book.Former() == appointment.Former{}:
+		old.dropFormer()
+		return
+	case same && l.book.Former() == old.kept, l.book.Notary() == nil:
 		return
 	}
 	l.node.Logger.Info("this voter has a new notary", "address", l.book.Address())
@@ -223,6 +231,11 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 	}
 	if bound != (notary.ID{}) {
 		link.BoundTo = bound[:]
+	}
+	for i, seat := range voting.Seats {
+		if seat.Watched {
+			link.Watches = append(link.Watches, voting.Membership.Seats[i].Name)
+		}
 	}
 	if client != n.appointed {
 		link.NextAddress = n.appointed.Status().Address

@@ -191,6 +191,5 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 
 // mayStartUnattended reports that nothing that this voter has heard rules out R17.
 func mayStartUnattended(r consensus.Report) bool {
-	doubted := slices.DeleteFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return !seat.Heard || seat.Vouched })
-	return len(doubted) == 0 || len(doubted) == 1 && doubted[0].OnlyMarked
+	return !slices.ContainsFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return seat.Heard && !seat.Vouched })
 }

@@ -6,11 +6,11 @@
 
 **Cause.** The command demanded two voting peers, and an unattended start demanded a notary's word for each disk.
 
-**Fix.** A voter whose notary is gone still has its mark, which shows that its disk has not gone back. One such voter may be the third of an unattended start, beside two that are vouched for. It signs nothing there. The command goes ahead in just that case.
+**Fix.** A voter whose notary is gone still has its mark, which shows that its disk has not gone back. One such voter may be the third of an unattended start, beside two that are vouched for, if one of those is proven and [has heard it all along](tylers-1.md). It signs nothing there. The command goes ahead in just that case.
 Its status says so by an empty request for a swap, which the fifth release passes over. Having it claim to be vouched for was tried first, and two such voters then bore each other out.
-The checker's operator now resumes only if the lost notary's own voter was rebooted too.
+The checker's operator keeps its resume for the cases in which the command still refuses.
 
 **Test.** `TestALostNotaryAndAnotherVotersPowerCut` in `internal/ops/operator`, and `TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark` in `internal/testing/sim`.
 
-**Cost.** A mark goes back with a memory snapshot. So the log can fork if that voter went back to one, its notary is lost, a second voter was restored with its notary, the third was away, and no witness objects.
-Every disk, mark and notary is then in a state that this bug's own faults give too, so no rule that goes on here can tell the two apart.
+**Cost.** A mark goes back with a memory snapshot. So the log can fork if that voter gives a receipt and goes back within 2 s of being heard by the third, its notary is lost, the second voter is restored with its notary, and no witness objects.
+A pause that stops the third voter's clock does not count toward those 2 s.

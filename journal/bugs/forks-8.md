@@ -13,3 +13,4 @@
 **Cost.** A false word is not found out if that voter has also gone back to a memory snapshot, and no witness objects.
 
 **Still open.** If that voter is rebooted too, nothing speaks for its disk, and the command still refuses.
+It refuses too if that notary's host is gone, and so does `tally notary replace`.

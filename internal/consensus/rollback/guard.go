@@ -13,6 +13,7 @@
 //	ring.go                  the same, while a voter changes its notary (R16)
 //	left_records.go          the same, if a notary first answered from the wrong folder (R16)
 //	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
+//	unbroken_watch.go        the same beside a notary that is lost, if its voter has gone back with its memory (R17)
 //	lost_disk.go             the same beside a disk that is lost, if its notary knows more (R17)
 //
 // Its invariants:
@@ -82,6 +83,7 @@ type Guard struct {
 	counts   counts
 	wait     witnessWait
 	muster   muster
+	watch    watch
 	record   record
 	reached  notary.Reach
 	foreseen verify.Membership

@@ -71,7 +71,7 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 // MayStartUnattended returns the keys of three processes that may make their own permit: fewer than two are proven,
 // all three are accounted for and have answered this one, and witnesses have had their time and show no veto.
 // Two would not do: one may have gone back with its notary, and the other have been away since. Only the third, or its notary, could show that.
-// If that notary has lost its record, the third's mark speaks for it.
+// If that notary has lost its record, the third's mark speaks for it, if the one voter that is proven Watches it.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 	if !g.HasNotary() || !g.over(g.muster.until) {
 		return keys, false
@@ -85,8 +85,9 @@ func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 			return keys, false
 		}
 		keys[seat], proven, vouched = word.Key, proven+count(word.Key == g.listed(seat)), vouched+count(word.Vouched)
-		marked = marked || word.Marked
+		marked = marked || word.Marked && (!g.proven() || g.Watches(seat))
 	}
+	marked = marked && proven == 1
 	return keys, proven < 2 && vouched+count(marked) == seats && g.Veto() == nil
 }
 

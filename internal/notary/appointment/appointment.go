@@ -131,6 +131,11 @@ func (b *Book) Learn(logged []byte) error {
 }
 
 func (b *Book) takeUp(a appointment, winsTie bool) error {
+	if a.number >= max(b.newest.number, 1) { // A voter logs an appointment only once it has left its former notary.
+		if err := b.KeepFormer(Former{}); err != nil {
+			return err
+		}
+	}
 	tie := a.number == b.newest.number && a.address != b.newest.address
 	if a.number > b.newest.number || a.number > 0 && (!b.stored || tie && winsTie) {
 		return b.replace(a)

@@ -27,7 +27,7 @@ func (f Former) Vet(name string, i notary.Introduction, r notary.Request) error 
 // Former returns what KeepFormer last took.
 func (b *Book) Former() Former { return b.former }
 
-// KeepFormer comes before Appoint. A crash in between leaves one notary in both parts, and the voter takes its next key there.
+// KeepFormer comes before Appoint. A crash in between leaves one notary in both parts, until the log is read.
 // The file has the form of an appointment, with the record and the name in place of the setting.
 func (b *Book) KeepFormer(f Former) error {
 	if f == b.former {

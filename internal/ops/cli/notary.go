@@ -73,8 +73,8 @@ func (a *app) notaryReplaceCommand() *cobra.Command {
 		Use:   "replace SEAT --with HOST:PORT",
 		Short: "Give a seat's voter another notary, or its first, under load",
 		Long: `Have a seat's voter use the running notary at an address. The voter takes a new key under that notary, and votes
-under the old one until the log lists it. Both other voters must be voting. The old notary may be dead, and the others may
-then have been rebooted too. If this command is interrupted, run it again.
+under the old one until the log lists it. Both other voters must be voting. The old notary may be dead, and one of the others may
+then have been rebooted. If this command is interrupted, run it again.
 
 If the log stands and this command refuses, as when two notaries are lost for good, use tally resume --notary.`,
 		Example: `  tally credentials issue b-notary-2 --role notary --address par-3.example:7400 --dir bank

@@ -115,7 +115,7 @@ func (c *Cluster) resumesItself() bool {
 	doubted := slices.DeleteFunc(slices.Clone(c.Voters), func(n Node) bool {
 		return n.notary().GetVouches() || n.notary() != nil && (n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0)
 	})
-	return len(doubted) == 0 || len(doubted) == 1 && doubted[0].notary().GetMarked() && len(doubted[0].notary().GetBoundTo()) > 0
+	return len(doubted) == 0 || len(doubted) == 1 && doubted[0].notary().GetMarked() && doubted[0].watchedAmong(c.Voters) && len(doubted[0].notary().GetBoundTo()) > 0
 }
 
 // hearNotaries returns the certificates that the notaries keep, by their own word and by their voters'.

@@ -167,3 +167,46 @@ func TestANewcomerFindsTheNotaryThatItTakesOver(t *testing.T) {
 	c.MustRun("status", "--wait")
 	mustUse(t, b2, notary)
 }
+
+// stallChange gives b a next notary that can open no record.
+func stallChange(t *testing.T, c *testcluster.Cluster) (next *testcluster.Node, mend func()) {
+	t.Helper()
+	next = spareNotary(c, "b-notary-2")
+	records := filepath.Join(next.DataDir, "records")
+	testkit.Must(t, errors.Join(os.RemoveAll(records), os.WriteFile(records, nil, 0o600)))
+	beginChange(t, c, c.Voters[1], next)
+	_ = next.Wait() // It exits when a write fails.
+	return next, func() {
+		testkit.Must(t, errors.Join(os.Remove(records), os.Mkdir(records, 0o700)))
+		next.Start()
+	}
+}
+
+func TestAChangeThatCannotBeginIsNotLoggedAndIsTakenBack(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	stallChange(t, c)
+	c.AwaitFailure(exitUnhealthy, []string{"status", "--wait", "--timeout", "1s"}, "keeps the notary")
+	if logged := c.Voters[0].Status().GetNotaries()["b"]; logged != c.Notaries[1].Address {
+		t.Errorf("the log lists %s, which knows nothing of the listed key", logged)
+	}
+	c.MustRun(replaceNotary("b", c.Notaries[1])...)
+	c.MustRun("status", "--wait")
+}
+
+func TestADiskFromAmidAChangeRejoinsOnceTheOldNotaryIsGone(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	next, mend := stallChange(t, c)
+	b := c.Voters[1]
+	restore := copyStoppedDisks(t, c.Voters[1:2])
+	mend()
+	b.Start()
+	c.MustRun(replaceNotary("b", next)...)
+	c.Notaries[1].Kill()
+	b.Kill()
+	restore()
+	b.Start()
+	c.MustRun("status", "--wait")
+	mustUse(t, b, next)
+}

@@ -1,6 +1,8 @@
 package operator_test
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"tally/internal/testing/kit/testcluster"
@@ -10,16 +12,11 @@ func replaceNotary(seat string, next *testcluster.Node, flags ...string) []strin
 	return append([]string{"notary", "replace", seat, "--with", next.Address}, flags...)
 }
 
-// Voter c cannot be admitted without b. Only b's mark can speak for its disk, so a reboot of b takes an operator's word.
+// Voter c cannot be admitted without b. Only b's mark can speak for its disk, and only while a has heard it all along.
 func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 	t.Parallel()
 	for name, mend := range map[string]func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node){
 		"are ended by a new notary": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
-			c.MustRun(replaceNotary("b", next)...)
-		},
-		"are ended by a new notary after a restart": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
-			c.Voters[1].Kill()
-			c.Voters[1].Start()
 			c.MustRun(replaceNotary("b", next)...)
 		},
 		"are ended by a resume that leaves its seat out": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
@@ -27,8 +24,10 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			c.MustRun(resume("--without", "b")...)
 			c.MustRun(replaceNotary("b", next)...)
 		},
-		"need a resume once its own voter is rebooted too": func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
-			cutPower(t, c.Voters[1:2])
+		"need a resume once the third has been away": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			c.Voters[0].Kill()
+			c.Voters[0].Start()
+			c.AwaitAlarm("a", "no_quorum")
 			c.AwaitFailure(exitUnavailable, replaceNotary("b", next, "--timeout", "2s"), "nothing was changed", "tally resume")
 			c.AwaitFailure(exitUnavailable, resume("--timeout", "2s"), "add --notary")
 			c.MustRun(resume("--notary", "b="+next.Address)...)
@@ -38,6 +37,12 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			t.Parallel()
 			c := startNotarized(t, testcluster.Options{Learners: 1})
 			c.Learners[0].AwaitWitness()
+			c.Await(func() error {
+				if !slices.Contains(c.Voters[0].Status().GetVoter().GetNotary().GetWatches(), "b") {
+					return errors.New("a has only just met b")
+				}
+				return nil
+			})
 			c.Notaries[1].Kill()
 			receipt := mustSave(t, c, "pay Alice", c.Learners...)
 			cutPower(t, c.Voters[2:])

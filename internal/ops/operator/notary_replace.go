@@ -36,7 +36,7 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		if err != nil {
 			return unlessSilent(err)
 		}
-		if link := voter.notary(); voter.calls(address) {
+		if link := voter.notary(); voter.calls(address) && link.GetNextAddress() == "" {
 			if done = (Notarized{seat, voter.Name, link.GetName(), address, cluster.standsForOthers(voter)}); len(done.WaitsFor) > 0 {
 				return nil
 			}
@@ -66,7 +66,13 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 func restartsOnItsMark(voter Node, others []Node) bool {
 	return voter.notary().GetProblem() != "" && voter.notary().GetMarked() &&
 		slices.ContainsFunc(others, func(n Node) bool { return !n.Status.GetVoter().GetProven() }) &&
+		voter.watchedAmong(others) &&
 		!slices.ContainsFunc(others, func(n Node) bool { return !n.notary().GetVouches() || n.notary().GetProblem() != "" })
+}
+
+// watchedAmong reports that a proven voter has heard this one all along, and so would know if it had gone back with its mark.
+func (n Node) watchedAmong(voters []Node) bool {
+	return slices.ContainsFunc(voters, func(peer Node) bool { return slices.Contains(peer.notary().GetWatches(), n.Seat) })
 }
 
 // onlyMoved reports whether the notary at an address is the one that a voter's key is bound to, and no longer answers where it was.
@@ -83,7 +89,7 @@ func (c *Cluster) standsForOthers(voter Node) (seats []string) {
 	link := voter.notary()
 	sound := link.GetVouches() || link.GetRequests() > 0 && len(voter.Status.GetVoter().GetKey()) == 0
 	able := c.countVoters(func(n Node) bool { return n.Status.GetVoter().GetProven() && n.notary().GetProblem() == "" })
-	if !sound || link.GetProblem() != "" || link.GetNextAddress() != "" || able >= 2 {
+	if !sound || link.GetProblem() != "" || able >= 2 {
 		return nil
 	}
 	for _, other := range c.Voters {

@@ -292,7 +292,7 @@ func (w *world) forget(n *notaryHost) {
 }
 
 // needsOperator is false while the voters must go on by themselves: all three are there with notaries, and a fault has destroyed
-// the data of none that is not vouched for, or only the notary's of one that still has its mark.
+// the data of none that is not vouched for, or only the notary's of one that still has its mark, and that a peer has heard all along.
 func (w *world) needsOperator() bool {
 	var bereft []*machine
 	for _, seat := range w.newestMembers().Seats {
@@ -305,7 +305,12 @@ func (w *world) needsOperator() bool {
 			bereft = append(bereft, m)
 		}
 	}
-	return len(bereft) > 1 || len(bereft) == 1 && !bereft[0].core.Report().Marked
+	return len(bereft) > 1 || len(bereft) == 1 && !bereft[0].markedAndWatched()
+}
+
+func (m *machine) markedAndWatched() bool {
+	r := m.core.Report()
+	return r.Marked && slices.ContainsFunc(m.w.machines, func(o *machine) bool { return o.process != nil && o.core.Report().Seats[r.Seat].Watched })
 }
 
 func (m *machine) vouched() bool {

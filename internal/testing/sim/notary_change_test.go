@@ -69,21 +69,33 @@ func TestACopyFromAmidAChangeOfNotaryIsRefused(t *testing.T) {
 
 func TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark(t *testing.T) {
 	t.Parallel()
-	for _, keepsMark := range []bool{true, false} {
-		s := newNotarised(t)
-		m := s.machines[b]
-		m.notary.gone = true
-		s.pass(time.Second)
-		s.reboot(s.machines[c])
-		s.wantStandstill(3 * time.Second)
-		s.replaceNotary(m)
-		s.pass(500 * ms)
-		if keepsMark {
-			m.crash()
-			s.wantReceipts(3*time.Second, s.machines...)
-		} else {
-			s.reboot(m)
-			s.wantStandstill(6 * time.Second)
-		}
+	nothing := func(*bench) {}
+	for name, then := range map[string]struct {
+		before, after func(*bench) // the notary's replacement
+		goesOn        bool
+	}{
+		"it restarts":           {nothing, func(s *bench) { s.machines[b].crash() }, true},
+		"it is rebooted":        {nothing, func(s *bench) { s.reboot(s.machines[b]) }, false},
+		"it is long silent":     {func(s *bench) { s.machines[b].pausedUntil = s.now + 2500*ms }, nothing, false},
+		"the third restarts":    {func(s *bench) { s.machines[a].crash() }, nothing, false},
+		"the third is rebooted": {func(s *bench) { s.reboot(s.machines[a]) }, nothing, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newNotarised(t)
+			s.machines[b].notary.gone = true
+			s.pass(time.Second)
+			s.reboot(s.machines[c])
+			s.wantStandstill(3 * time.Second)
+			stood := s.report(a).Term // What was decided before may still be certified.
+			then.before(s)
+			s.replaceNotary(s.machines[b])
+			s.pass(500 * ms)
+			if then.after(s); then.goesOn {
+				s.wantReceipts(3*time.Second, s.machines...)
+			} else if s.pass(8 * time.Second); s.report(a).Term != stood {
+				t.Errorf("the log has gone on:\n%s", s.describe())
+			}
+		})
 	}
 }

@@ -199,8 +199,8 @@ func TestADeadNotaryStopsOnlyItsVoter(t *testing.T) {
 	s.wantReceipts(3*time.Second, s.machines...)
 	s.cutPower(nil)
 	s.wantReceipts(3*time.Second, s.machines...)
+	s.pass(time.Second)
 	s.reboot(s.machines[a])
-	s.reboot(s.machines[b])
 	s.emptyNotary(s.machines[c]) // So the next start rests on the new notary.
 	s.wantReceipts(3*time.Second, s.machines...)
 }

@@ -170,7 +170,7 @@ func (s step) replaceNotary(old *node) bool {
 	return true
 }
 
-// resumeWithNotary is that runbook's step for a voter whose notary is gone for good, and that was rebooted together with another.
+// resumeWithNotary is that runbook's step for a voter that was rebooted while another's notary is gone for good.
 // Any other refusal must end by itself. The word is true, since the caller holds back every other loss.
 func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
 	if !old.gone.Load() || !says(refusal, "both other voters must be voting") {
@@ -179,8 +179,7 @@ func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
 	s.word.Lock()
 	defer s.word.Unlock()
 	others := slices.DeleteFunc(s.ofRole(false), func(n *node) bool { return n.place == old.place })
-	rebooted := slices.ContainsFunc(s.ofRole(false), func(n *node) bool { return n.place == old.place && n.shaken.Load() > 0 })
-	if rebooted && !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 {
+	if !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 {
 		s.resume(s.ctx, "--notary", old.seat()+"="+next.Address)
 	}
 }
