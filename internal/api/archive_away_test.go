@@ -103,7 +103,10 @@ func TestALostPackHidesNothingBeforeOrAfterIt(t *testing.T) {
 	settings.Patience = time.Millisecond
 	reader := logtest.Must(client.NewReader(settings))
 	defer reader.Close()
-	for batch := range reader.Tail(c.Context(), client.TailQuery{Until: &later}) {
+	for batch, err := range reader.Tail(c.Context(), client.TailQuery{Until: &later}) {
+		if err != nil && !errors.Is(err, client.ErrPruned) {
+			t.Errorf("a tail does not name the loss: %v", err)
+		}
 		reached += uint64(len(batch.Results))
 	}
 	if reached != lost {
