@@ -56,6 +56,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	review := n.Keeper.JudgeCallers(ctx)
 	group.Go(func() error { review(); return nil })
+	group.Go(func() error { n.Keeper.KeepTellingOfUse(ctx); return nil })
 	group.Go(func() error { return n.barRetiredByProofs(ctx) })
 	group.Go(func() error { return n.transport.Serve(ctx, listener, web) })
 	group.Go(func() error { return n.followTrust(ctx, server) })

@@ -1,6 +1,7 @@
 # wardens-7: a forged report makes `tally resume` refuse a true word, and blame an honest learner
 
-Under rules 5 a voter takes a relayed report only with [its learner's signature](../listed-keys.md#signed-reports). What follows is from before that.
+Open: while the log stands, a voter must keep a warning under a key that it lacks ([locksmiths-4](locksmiths-4.md)), so `TestALearnerCannotInventAnothersReportWhileTheLogStands` is expected to fail.
+Otherwise, under rules 5, it takes a relayed report only with [its learner's signature](../listed-keys.md#signed-reports). What follows is from before that.
 
 **Found by** a model tester of credentials and the feed.
 

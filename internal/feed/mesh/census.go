@@ -84,14 +84,17 @@ func speaksFor(layout *roster.Layout, caller, name string, standing bool) bool {
 	return listed && (known || standing)
 }
 
-// withoutForged is for a voter, which acts on reports. It checks signatures, so the caller does not hold mu.
-func (n *Node) withoutForged(l *link, list census) census {
+// checkSignatures marks the reports that a voter cannot tell to be their learners' own. The caller does not hold mu.
+func (n *Node) checkSignatures(l *link, list census) census {
 	if n.sealer == nil {
 		return list
 	}
-	return slices.DeleteFunc(list[:min(len(list), maxReports+1)], func(r report) bool {
-		return r.Name != l.name() && !n.cfg.Keys.CheckReport(r.Name, r.Size, r.signed(), r.Signature)
-	})
+	list, size := list[:min(len(list), maxReports+1)], n.cfg.Log.Head().Size
+	for i, r := range list {
+		list[i].doubtful = r.Name != l.name() && !n.cfg.Keys.CheckReport(r.Name, r.Size, r.signed(), r.Signature)
+	}
+	// A voter on a restored disk may lack the key of a learner that is ahead, whose report is what stops a fork.
+	return slices.DeleteFunc(list, func(r report) bool { return r.doubtful && (len(r.Signature) == 0 || r.Size <= size) })
 }
 
 // takeCensus keeps the reports of the caller itself, and of those that it speaks for. The caller holds mu.
@@ -101,7 +104,7 @@ func (n *Node) takeCensus(now time.Duration, l *link, list census) {
 		allowed := r.Name == l.name() || speaksFor(n.layouts[forest(l.Thin)], l.name(), r.Name, standing)
 		old, known := n.reports[r.Name]
 		stale := now-r.Age < old.at-old.Age || n.sealer != nil && r.Name != l.name() && r.repeats(old.report)
-		if !allowed || known && stale || !known && len(n.reports) >= maxReports {
+		if !allowed || r.doubtful && !standing || known && stale || !known && len(n.reports) >= maxReports {
 			continue
 		}
 		n.reports[r.Name] = heardReport{r, now}

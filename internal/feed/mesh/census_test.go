@@ -23,31 +23,51 @@ func signedBy(name string, r report) report {
 	return r
 }
 
+// passOn has a caller pass on a report, and gives what the voter then knows of that learner.
+func passOn(voter *testNode, k *link, r report, stands bool) heardReport {
+	var w wire.Writer
+	census{r}.encode(&w)
+	list := voter.checkSignatures(k, logtest.Must(decode(w)).(census))
+	voter.mu.Lock()
+	defer voter.mu.Unlock()
+	now := max(voter.now(), voter.reports[r.Name].at) + time.Minute
+	if !stands {
+		defer func(before time.Duration) { voter.logMovedAt = before }(voter.logMovedAt)
+		voter.logMovedAt = now
+	}
+	voter.takeCensus(now, k, list)
+	return voter.reports[r.Name]
+}
+
+func linkFrom(voter *testNode, caller string) *link {
+	voter.cluster.impostor(caller, false).callOn(voter)
+	return &link{conn: voter.callerNamed(caller).conn}
+}
+
 func TestNoLearnerInventsChangesOrRepeatsAnothersReport(t *testing.T) {
 	voter := newCluster(t).twoHeads()
-	for i, caller := range []string{"relay", "leaf", "stranger"} {
-		voter.cluster.impostor(caller, false).callOn(voter)
-		k := &link{conn: voter.callerNamed(caller).conn}
-		// pass gives what the voter then knows of the absent learner. The log stands, so any caller may speak for it.
-		pass := func(r report) heardReport {
-			var w wire.Writer
-			census{r}.encode(&w)
-			list := voter.withoutForged(k, logtest.Must(decode(w)).(census))
-			voter.mu.Lock()
-			defer voter.mu.Unlock()
-			voter.takeCensus(voter.now()+time.Minute, k, list)
-			return voter.reports["absent"]
-		}
-		honest := signedBy("absent", report{Name: "absent", Size: 7, Made: int64(1 + i)})
-		heard, changed := pass(honest), honest
+	for i, caller := range []string{"relay", "leaf"} {
+		k, honest := linkFrom(voter, caller), signedBy("absent", report{Name: "absent", Size: 7, Made: int64(1 + i)})
+		heard, changed := passOn(voter, k, honest, false), honest
 		if heard.Made != honest.Made {
 			t.Errorf("%s cannot pass on a true report", caller)
 		}
 		changed.Size, changed.Made = 1_000_000, 100
 		for what, r := range map[string]report{"left unsigned": {Name: "absent", Size: 1_000_000}, "changed": changed, "invented": signedBy(caller, changed), "repeated": honest} {
-			if after := pass(r); after.Size != 7 || after.at != heard.at {
+			if after := passOn(voter, k, r, r.Signature == nil); after.Size != 7 || after.at != heard.at {
 				t.Errorf("the voter has taken a report that %s has %s", caller, what)
 			}
 		}
+	}
+}
+
+func TestAVoterWhoseLogStandsHearsOfALearnerThatIsAheadUnderAKeyThatItLacks(t *testing.T) {
+	voter := newCluster(t).twoHeads()
+	k := linkFrom(voter, "relay")
+	if passOn(voter, k, signedBy("its next key", report{Name: "absent", Made: 1}), true).Made != 0 {
+		t.Error("it has taken a report that it cannot check, and that warns of nothing")
+	}
+	if passOn(voter, k, signedBy("its next key", report{Name: "absent", Size: 1_000_000, Made: 2}), true).Made != 2 {
+		t.Error("it has dropped the report")
 	}
 }

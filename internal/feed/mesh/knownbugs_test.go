@@ -35,3 +35,10 @@ func TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked(t *testing.T)
 		knownbugs.Show(t, "the relay holds %d entries, and sends %s chunks of those after %d", relay.Head().Size, leaf.cfg.Name, missed)
 	}
 }
+
+func TestALearnerCannotInventAnothersReportWhileTheLogStands(t *testing.T) {
+	voter := newCluster(t).twoHeads()
+	if passOn(voter, linkFrom(voter, "leaf"), signedBy("leaf", report{Name: "absent", Size: 1_000_000}), true).Size > 0 {
+		knownbugs.Show(t, "the voter takes another's word that a stopped learner is ahead of it, which stops a resume")
+	}
+}

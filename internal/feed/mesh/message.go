@@ -133,6 +133,7 @@ type report struct {
 	// Made is when, in Unix milliseconds by its own clock. It and the signature travel only under rules 5.
 	Made      int64
 	Signature []byte
+	doubtful  bool // this voter has no key that made the signature
 }
 
 func (m hello) encode(w *wire.Writer) {

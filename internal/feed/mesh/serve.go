@@ -80,7 +80,7 @@ func (n *Node) answer(l *link, m message) error {
 	case nonce:
 		n.takeNonce(l, m)
 	case census:
-		m = n.withoutForged(l, m)
+		m = n.checkSignatures(l, m)
 		n.step(func(now time.Duration) { n.takeCensus(now, l, m) })
 	case attend:
 		n.step(func(time.Duration) { n.setAttestee(l, bool(m)) })

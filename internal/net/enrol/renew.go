@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/net/pki"
 )
 
@@ -88,4 +89,14 @@ func (k *Keeper) TellOfUse(ctx context.Context, certificate *x509.Certificate) e
 		return call(ctx, k.Dial, address, Request{Cluster: k.Genesis.ID(), Used: certificate.Raw})
 	})
 	return err
+}
+
+// KeepTellingOfUse tells a voter of each certificate that a server with no log takes up, until ctx ends.
+// Its connections stay open, so no handshake would.
+func (k *Keeper) KeepTellingOfUse(ctx context.Context) {
+	for told := new(x509.Certificate); wait.Sleep(ctx, pki.ReloadInterval); {
+		if own := k.Credentials.Certificate(); !own.Equal(told) && k.TellOfUse(ctx, own) == nil {
+			told = own
+		}
+	}
 }

@@ -66,9 +66,10 @@ func Judge(claim Claim, row verify.Fact, revoked pki.Revocations, listing bool) 
 	case claim.Tenure == 0, holder.HasSerial(claim.Serial): // The first list had its chance to take an earlier release's.
 		return Unlisted
 	}
-	// An issuer that took the name for unused may be an old copy of the operator's folder. Only a renewal of a listed key is safe from that.
+	// An issuer that took the name for unused may be an old copy of the operator's folder. Only a renewal for the listed holder is safe from that.
 	used := taken && !holder.IsInvited() || revoked.NameWasRevoked(claim.Name)
-	if claim.Tenure < 0 && used && !slices.ContainsFunc(holder.Keys, func(key Key) bool { return key.Tenure.Renewed() == claim.Tenure }) {
+	renews := holder.Tenure.Renewed() == claim.Tenure || slices.ContainsFunc(holder.Keys, func(key Key) bool { return key.Tenure.Renewed() == claim.Tenure })
+	if claim.Tenure < 0 && used && !renews {
 		return Unlisted
 	}
 	if left := holder.Without(claim.Name, revoked).Without(claim.Name, claim.Tenure.Implied(claim.Name)); len(left.Keys) > 0 && !slices.Equal(holder.Roles, claim.Roles) {

@@ -51,6 +51,10 @@ func (s *Service) keepListing(ctx context.Context) {
 
 // review returns the callers whose rows are due to change, in the order of their first use, which decides between rival renewals.
 func (s *Service) review() (due []*caller) {
+	// A node uses a new key without a call, since its connections to the others stay open.
+	if own, known := s.callers.find(s.credentials.Certificate()); !known && s.judge(own).standing.MayConnect() && s.credentials.Trust().Check(own.certificate) == nil {
+		s.callers.add(own)
+	}
 	now := time.Now()
 	for _, c := range s.callers.list() {
 		switch v := s.judge(c); {

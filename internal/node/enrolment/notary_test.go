@@ -55,3 +55,15 @@ func TestNotariesBarARetiredVoter(t *testing.T) {
 	}
 	c.MustRun("submit", "the new voter is served")
 }
+
+func TestTheOldKeysOfNodesThatRunOnEndWithTheirRenewal(t *testing.T) {
+	t.Parallel()
+	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{Notaries: true, Learners: 1}), t: t}
+	c.Learners[0].AwaitReady()
+	stolen := []string{c.copyOf(c.Voters[0].Dir), c.copyOf(c.Learners[0].Dir), c.copyOf(c.Notaries[0].Dir)}
+	c.MustRun("credentials", "renew", "--all", "--dir", c.Dir)
+	for _, folder := range stolen {
+		c.awaitEndOf(folder, c.Voters[1])
+	}
+	c.MustRun("submit", "by the new keys")
+}
