@@ -32,6 +32,10 @@ func (k *Keeper) renewIfDue(ctx context.Context) error {
 	if !k.Due() {
 		return nil
 	}
+	// A new key ends the one in every copy of the host, and a restored node must rejoin by itself. So only an operator's rotation changes a node's.
+	if k.Credentials.Identity().Roles.Has(pki.Server) && len(k.Credentials.Trust().Authorities) == 1 {
+		return k.renew(ctx, nil, k.Credentials.Install)
+	}
 	rekeying, err := pki.BeginRekeying(ctx, k.Credentials)
 	if errors.Is(err, pki.ErrReadOnly) {
 		return k.renew(ctx, nil, k.Credentials.Install)

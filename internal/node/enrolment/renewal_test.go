@@ -119,3 +119,22 @@ func TestAClientTakesNoNodeThatAnIssuingKeyHasMinted(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAVoterFromBeforeARoutineRenewalRejoinsByItself(t *testing.T) {
+	c := start(t)
+	a := c.Voters[0]
+	c.atBank("rotate-ca", "begin")
+	c.MustRun("credentials", "refresh")
+	c.atBank("rotate-ca", "finish")
+	before, file := certificateIn(a.Dir), filepath.Join(a.Dir, config.CredentialFile)
+	copied := logtest.Must(os.ReadFile(file))
+	c.atBank("delegate")
+	c.awaitGeneration(3, c.Voters...)
+	if !bytes.Equal(before.RawSubjectPublicKeyInfo, certificateIn(a.Dir).RawSubjectPublicKeyInfo) {
+		t.Fatal("the key in every copy of its host is about to end")
+	}
+	a.Stop()
+	testkit.Must(t, os.WriteFile(file, copied, 0o600))
+	a.Start()
+	c.AwaitVoting()
+}
