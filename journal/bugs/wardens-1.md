@@ -4,7 +4,7 @@
 - **How it showed.** An admin was revoked without `--dir` while one voter was down, and the other two were lost. In the successor she opened an account, though a surviving notary knew of her revocation.
 - **Cause.** The revocation stood only in the lost entries, and those who had learned of it had no way to tell the successor.
 - **Fix.** `found` takes over what the fence files and its own settings know. Those lists are unproved, so they count only up to the time of founding.
-  Besides, every notary and user keeps the proof of the revocations that it has learned, and hands it to a successor's voters. They enforce it at once, and log it. It spares the voters that the founder has seated.
+  Besides, every learner, notary and user keeps the proof of the revocations that it has learned, and hands it to a successor's voters. They enforce it at once, and log it. It spares the voters that the founder has seated.
 - **What is left.** If nobody who survives has heard of the revocation, every file that is left is as it would be had there been none. To shut out every key until the founder confirms it would lock out all users, and ask the founder what it cannot know either.
 - **Test.** `TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged` and `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. `TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew`, which has no notaries, is still expected to fail.
 - **Cost.** The file `trust.proved`, and a message of the protocol for joining. A survivor's host can have any holder revoked at a founding, except the source and a voter that keeps its seat ([estates-2](estates-2.md)).

@@ -79,8 +79,8 @@ type Enclosure struct {
 
 func (k *Keeper) keptPath(file string) string { return filepath.Join(pki.KeptDir(k.Credentials), file) }
 
-// keepProofs saves the newest proofs of the revocations. An earlier cluster's stay until this one's voters have had them.
-func (k *Keeper) keepProofs(response Response) {
+// KeepProofs saves the newest proofs of the revocations. An earlier cluster's stay until this one's voters have had them.
+func (k *Keeper) KeepProofs(response Response) {
 	next := ProvedRevocations{k.Genesis, response.Handovers, slices.DeleteFunc(slices.Clone(response.Proofs), func(p verify.FactProof) bool {
 		return p.Fact.Type != verify.FactTrust || !strings.HasPrefix(p.Fact.Key, RevokedPrefix)
 	})}
@@ -124,8 +124,13 @@ func (k *Keeper) keptReminder() (r Reminder) {
 
 func (r Reminder) isEmpty() bool { return len(r.Files) == 0 && r.Inherited == nil }
 
-// remind shows every voter the revocations that their log may lack, until one says that it has logged them.
-func (k *Keeper) remind(ctx context.Context) {
+// HasReminder reports whether the holder knows of revocations that the log may lack.
+func (k *Keeper) HasReminder() bool {
+	return !k.keptReminder().isEmpty() || pki.UnloggedFile(k.Credentials) != nil
+}
+
+// Remind shows every voter the revocations that their log may lack, until one says that it has logged them.
+func (k *Keeper) Remind(ctx context.Context) {
 	r := k.keptReminder()
 	hadFile := len(r.Files) > 0
 	if r.Files = append(r.Files, pki.UnloggedFile(k.Credentials)...); k.Borrowed || r.isEmpty() {

@@ -68,14 +68,28 @@ func Judge(claim Claim, row verify.Fact, revoked pki.Revocations, listing bool) 
 	}
 	// An issuer that took the name for unused may be an old copy of the operator's folder. Only a renewal for the listed holder is safe from that.
 	used := taken && !holder.IsInvited() || revoked.NameWasRevoked(claim.Name)
-	renews := holder.Tenure.Renewed() == claim.Tenure || slices.ContainsFunc(holder.Keys, func(key Key) bool { return key.Tenure.Renewed() == claim.Tenure })
-	if claim.Tenure < 0 && used && !renews {
+	if claim.Tenure <= pki.DatedRenewal && used && !holder.isRenewedBy(claim.Key) {
 		return Unlisted
 	}
 	if left := holder.Without(claim.Name, revoked).Without(claim.Name, claim.Tenure.Implied(claim.Name)); len(left.Keys) > 0 && !slices.Equal(holder.Roles, claim.Roles) {
 		return Unlisted
 	}
 	return Applicant
+}
+
+// isRenewedBy reports whether the root has made a key as a renewal for this holder, whose last may have been revoked.
+func (h Holder) isRenewedBy(next Key) bool {
+	keys := h.Keys
+	if len(keys) == 0 {
+		keys = []Key{{Tenure: h.Tenure, Start: h.Start}}
+	}
+	return slices.ContainsFunc(keys, func(key Key) bool {
+		if next.Tenure == pki.DatedRenewal {
+			return key.Start == next.Start
+		}
+		// Before the first list, a voter may have listed the key without the tenure that it stated.
+		return key.Tenure.Renewed() == next.Tenure || key.Tenure >= 0 && key.Root != 0 && key.Start == next.Start && next.Tenure == next.Tenure.Renewed()
+	})
 }
 
 // Renewer returns the place of the newest key from which a claim's descends by renewals, or -1.

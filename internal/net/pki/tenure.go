@@ -1,7 +1,6 @@
 package pki
 
 import (
-	"cmp"
 	"crypto/x509"
 	"math"
 	"math/rand/v2"
@@ -14,6 +13,9 @@ import (
 // A negative one is random, and says that its issuer took the name for unused. A positive one says that the issuer meant
 // the name's earlier holder, and is above every revocation of the name that it knew. Earlier releases state none.
 type Tenure int64
+
+// DatedRenewal is that of the renewal of a certificate that states none. Its start, which it keeps, tells its holder from others.
+const DatedRenewal Tenure = onlyUsed
 
 // TenureOf reads a certificate's, from the serial number attribute of its subject.
 func TenureOf(certificate *x509.Certificate) Tenure {
@@ -29,11 +31,19 @@ func (t Tenure) Renewed() Tenure {
 	if t < 0 {
 		return t | 1
 	}
-	return t
+	return max(t, DatedRenewal)
 }
 
 // OrDated is the tenure of a certificate with this start. One that states none has the time of its issue.
-func (t Tenure) OrDated(start time.Time) Tenure { return cmp.Or(t, Tenure(IssuedAt(start).Unix())) }
+func (t Tenure) OrDated(start time.Time) Tenure {
+	if t.IsDated() {
+		return Tenure(IssuedAt(start).Unix())
+	}
+	return t
+}
+
+// IsDated reports whether only the start of its certificate says whose it is.
+func (t Tenure) IsDated() bool { return t == 0 || t == DatedRenewal }
 
 // NextTenure is the first of a name that r does not cover.
 func (r Revocations) NextTenure(name string) Tenure {

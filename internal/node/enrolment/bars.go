@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"io"
+	"slices"
 
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
@@ -22,6 +23,21 @@ func (s *Service) keepLoggingBars(ctx context.Context) {
 		digest := s.credentials.Status().TrustDigest
 		if digest != logged && s.Replica.Facts().Listing() && s.holdsASeat() && s.logBars(ctx) == nil {
 			logged = digest
+		}
+	}
+}
+
+// keepProvingRevocations has a learner keep their proofs, for a successor that inherits less than it holds, until ctx ends.
+func (s *Service) keepProvingRevocations(ctx context.Context) {
+	for kept := uint64(0); wait.Sleep(ctx, pki.ReloadInterval/2); {
+		var response enrol.Response
+		changed := s.Replica.Facts().Changed(verify.FactTrust)
+		if changed == kept || s.proveTrust(ctx, &response, nil) != nil {
+			continue
+		}
+		if slices.ContainsFunc(response.Proofs, func(p verify.FactProof) bool { return p.Fact.Index >= changed }) {
+			s.Keeper.KeepProofs(response)
+			kept = changed
 		}
 	}
 }

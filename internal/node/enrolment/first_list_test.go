@@ -2,10 +2,16 @@ package enrolment_test
 
 import (
 	"crypto/x509"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"tally/internal/net/pki"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -47,4 +53,33 @@ func TestAnUpgradeListsTheKeysThatItsOperatorApproves(t *testing.T) {
 	for _, name := range []string{"dropped", "unseen", "backdated"} {
 		c.mustBeShutOut(users[name])
 	}
+}
+
+// forgetTenures leaves the folder's records as an earlier release writes them, with every start some seconds earlier.
+func (c cluster) forgetTenures(earlier time.Duration) {
+	var state map[string]any
+	path := filepath.Join(c.bank, pki.AuthorityFile)
+	testkit.Must(c.t, json.Unmarshal(logtest.Must(os.ReadFile(path)), &state))
+	for _, record := range state["issued"].([]any) {
+		issued := record.(map[string]any)
+		delete(issued, "tenure")
+		issued["start"] = logtest.Must(time.Parse(time.RFC3339, issued["start"].(string))).Add(-earlier)
+	}
+	testkit.Must(c.t, os.WriteFile(path, logtest.Must(json.Marshal(state)), 0o600))
+}
+
+func TestRenewingAnEarlierReleasesKeyGivesNobodyAnothersName(t *testing.T) {
+	c := startWith(t, testcluster.Options{FourthRules: true})
+	other := cluster{c.Cluster, t, c.copyOf(c.bank)}
+	other.offline("issue", "alice", "--role", "client", "--same-holder")
+	other.forgetTenures(time.Minute)
+	c.issue("alice")
+	c.forgetTenures(0)
+	c.MustRun("upgrade", "finish", "--dir", c.bank)
+	asking := cluster{c.Cluster, t, c.copyOf(other.bank)}
+	asking.failsAtBank(exitFailed, "renew alice", "another holder")
+	other.offline("renew", "alice")
+	c.mustBeShutOut(other.user("alice"))
+	c.offline("renew", "alice")
+	c.MustRun("--connection", c.user("alice"), "open", "100")
 }

@@ -130,7 +130,8 @@ func (d *draft) publishKey(claim enrol.Claim, first bool) (welcome bool) {
 	case place >= 0:
 		holder.Keys[place].Published = true
 		d.set(claim.Name, holder)
-	case claim.Tenure == 0 || claim.End*1000 < d.now || holder.HasSerial(claim.Serial):
+	case claim.Tenure == 0 && (len(holder.Keys) == 0 || slices.ContainsFunc(holder.Keys, func(key enrol.Key) bool { return key.Start == claim.Start })): // Its renewal will count.
+	case claim.End*1000 < d.now || holder.HasSerial(claim.Serial):
 	case d.apply(claim) == enrol.Unlisted:
 		d.revoke(pki.Revocations{claim.Serial: d.now / 1000})
 		return false

@@ -56,3 +56,15 @@ func TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned(t *testing.T) {
 		c.awaitAnswer(c.webOf(alice), n, "LedgerService/Open", opening(100+i))
 	}
 }
+
+func TestALearnerBringsTheLogWhatItsCAFileRevokes(t *testing.T) {
+	c := start(t)
+	alice, branch := c.issue("alice"), c.learner("branch")
+	c.offline("revoke", "alice")
+	testkit.Must(t, os.WriteFile(filepath.Join(branch.Dir, pki.CAFile), logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+	c.awaitEndOf(alice, c.Voters...)
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(branch.DataDir, "trust.proved"))
+		return err
+	})
+}

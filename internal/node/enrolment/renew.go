@@ -214,7 +214,7 @@ func (s *Service) renewable(d *draft, asked renewal) (holder enrol.Holder, place
 		if err := trust.Check(asked.old); err != nil {
 			return holder, 0, denied("%v", err)
 		}
-		if !d.facts.Listing() && asked.Tenure <= 0 { // Until the first list, the root's word is enough.
+		if !d.facts.Listing() && asked.Tenure <= pki.DatedRenewal { // Until the first list, the root's word is enough.
 			asked.Tenure = d.revoked.NextTenure(asked.Name)
 		}
 		d.apply(asked.Claim)

@@ -1,6 +1,7 @@
 package enrolment_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"

@@ -68,17 +68,20 @@ func (s *Site) renewalOf(issued pki.Issued, lifetime time.Duration) (pki.Request
 	}
 	// From its old start, a short certificate would pass for one that renews itself.
 	if lifetime < pki.DefaultLifetime && pki.IsLasting(request.Start, time.Now().Add(lifetime)) {
-		if !s.informed && !s.Listing() {
+		if !s.informed && (!s.Listing() || issued.Tenure.IsDated()) {
 			return request, fmt.Errorf("a short renewal of %s could undo a revocation, and the log cannot be asked; leave out --lifetime, or try again once it runs", issued.Name)
 		}
 		request.Start = time.Time{}
 	}
 	// A clock that was ahead has dated it, and a renewal from that start would be of no use yet.
 	if request.Start.After(time.Now()) {
-		if !s.informed && !s.Listing() {
+		if !s.informed && (!s.Listing() || issued.Tenure.IsDated()) {
 			return request, fmt.Errorf("the certificate of %s starts in the future; check this host's clock, and try again once the log can be asked", issued.Name)
 		}
 		request.Start = time.Time{}
+	}
+	if request.Start.IsZero() && request.Tenure.IsDated() { // The log has just heard of the old key, and has not refused it.
+		request.Tenure = 0
 	}
 	return request, cmp.Or(err, s.checkClock())
 }
