@@ -227,7 +227,10 @@ func (s *Service) renewable(d *draft, asked renewal) (holder enrol.Holder, place
 	if listed.Fingerprint == nil { // The first list had only its serial number.
 		*listed = asked.Key
 	}
+	renewedOnline := slices.ContainsFunc(holder.Keys, func(key enrol.Key) bool { return key.Serial == listed.Serial && key.Generation > 0 })
 	switch {
+	case !renewedOnline && listed.Root < pki.RootOf(trust.Authorities[0]): // A rotation ends every key that has not gone through it.
+		return holder, 0, denied("the certificate of %s comes from a root that is retired", asked.Name)
 	case listed.IsRevoked(asked.Name, trust.Revoked):
 		return holder, 0, denied("the certificate of %s is revoked", asked.Name)
 	case time.Now().Unix() > listed.End:

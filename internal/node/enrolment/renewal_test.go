@@ -139,3 +139,17 @@ func TestAVoterFromBeforeARoutineRenewalRejoinsByItself(t *testing.T) {
 	a.Start()
 	c.AwaitVoting()
 }
+
+func TestAListedKeyOfARetiredRootIsNotRenewed(t *testing.T) {
+	c := start(t)
+	stolen := c.issue("alice")
+	c.atBank("rotate-ca", "begin")
+	c.MustRun("credentials", "refresh")
+	c.atBank("renew", "alice")
+	c.atBank("rotate-ca", "finish")
+	c.AwaitFailure(exitUnavailable, []string{"credentials", "refresh", "--connection", stolen}, "refused: the certificate of alice")
+	if c.generation(stolen) != 0 {
+		t.Error("the old key has been renewed")
+	}
+	c.MustRun("--connection", c.user("alice"), "submit", "by the new key")
+}

@@ -53,7 +53,7 @@ func TestANodeKeepsItsRenewalWhenItsFirstCredentialIsCopiedOverIt(t *testing.T) 
 	n := c.learner("branch-1")
 	path := filepath.Join(n.Dir, config.CredentialFile)
 	first := logtest.Must(os.ReadFile(path))
-	c.atBank("delegate")
+	c.atBank("rotate-ca", "begin")
 	c.awaitGeneration(2, n)
 	renewed := certificateIn(n.Dir)
 	c.Await(func() error {
