@@ -32,7 +32,7 @@ func (r report) signed() []byte {
 
 // repeats reports whether a signed report is no newer than the last. A clock that was far ahead may have been set since.
 func (r report) repeats(last report) bool {
-	return len(r.Signature) > 0 && (r.Made == last.Made || r.Made < last.Made && time.Until(time.UnixMilli(last.Made)) < time.Minute)
+	return len(r.Signature) > 0 && r.Size <= last.Size && (r.Made == last.Made || r.Made < last.Made && time.Until(time.UnixMilli(last.Made)) < time.Minute)
 }
 
 // heardReport is a report, and when it came.

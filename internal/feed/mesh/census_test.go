@@ -71,3 +71,12 @@ func TestAVoterWhoseLogStandsHearsOfALearnerThatIsAheadUnderAKeyThatItLacks(t *t
 		t.Error("it has dropped the report")
 	}
 }
+
+func TestALearnerWhoseClockHasGoneBackIsHeardWhileItsLogGrows(t *testing.T) {
+	voter := newCluster(t).twoHeads()
+	k := linkFrom(voter, "relay")
+	passOn(voter, k, signedBy("absent", report{Name: "absent", Size: 7, Made: 9}), false)
+	if passOn(voter, k, signedBy("absent", report{Name: "absent", Size: 8, Made: 1}), false).Size != 8 {
+		t.Error("the voter takes its report for a repeat")
+	}
+}

@@ -20,3 +20,11 @@ func TestAClientTakesNoReplacedKeyForANode(t *testing.T) {
 		knownbugs.Show(t, "a client would send its commands to the holder of a's old key")
 	}
 }
+
+func TestARevokedKeysCommandIsDeniedThoughItsNameHasANewKey(t *testing.T) {
+	c := start(t)
+	c.openAcrossARevocation(func() { c.issue("alice", "--same-holder") })
+	if c.Run("balance", "100").Code == 0 {
+		knownbugs.Show(t, "the old key's command was booked after its revocation")
+	}
+}

@@ -134,8 +134,8 @@ func TestANameThatAFastClockRevokedWhileNoVoterAnsweredWorksAgain(t *testing.T) 
 	c.awaitRefusedBy(again, c.Voters...)
 }
 
-func TestACommandThatIsLoggedAfterItsSendersRevocationIsDenied(t *testing.T) {
-	c := start(t)
+// openAcrossARevocation has a paused voter hold alice's opening of account 100 while she is revoked.
+func (c cluster) openAcrossARevocation(meanwhile func()) {
 	web, taker := c.webOf(c.JoinUser("alice", pki.Client)), c.Voters[2]
 	c.awaitAnswer(web, taker, "LedgerService/Open", opening(99))
 	c.Voters[0].Kill()
@@ -147,8 +147,14 @@ func TestACommandThatIsLoggedAfterItsSendersRevocationIsDenied(t *testing.T) {
 	own := c.webOf(c.UserDir("admin"))
 	c.awaitAnswer(own, c.Voters[0], "CredentialService/Revoke", `{"name_or_serial": "alice"}`)
 	c.MustFail(exitNotFound, []string{"balance", "100"})
+	meanwhile()
 	taker.Resume()
 	c.awaitAnswer(own, taker, "LedgerService/Open", opening(101))
+}
+
+func TestACommandThatIsLoggedAfterItsSendersRevocationIsDenied(t *testing.T) {
+	c := start(t)
+	c.openAcrossARevocation(func() {})
 	c.MustFail(exitNotFound, []string{"balance", "100"})
 }
 
