@@ -34,13 +34,13 @@ func (k *Keeper) dropSurplus(use Use, e Evidence) (more bool, err error) {
 	if e.Unique = unique != nil; e.wouldDelete(Bytes) {
 		e.Archive, end, err = k.examineAlike(use, first, end)
 	}
-	verdict := Decide(e)
-	if verdict == Keep {
+	if Decide(e) == Keep {
 		k.surplus = listing{time.Now(), cmp.Or(unique, err)}
 		return false, k.surplus.err
-	} else if verdict == SetAside {
+	}
+	if Decide(e) == SetAside {
 		if err := k.log.ExtractBefore(end); err != nil {
-			k.surplus = listing{time.Now(), fmt.Errorf("%w of the entries from index %d up to %d, and cannot set them aside: %v", errOnlyCopy, first, end, err.Error())}
+			k.surplus = listing{time.Now(), fmt.Errorf("%w of the entries from index %d up to %d, and prunes on once it can copy them aside: %v", errOnlyCopy, first, end, err.Error())}
 			return false, k.surplus.err
 		}
 	}

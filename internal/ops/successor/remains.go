@@ -57,9 +57,9 @@ func decodeRecords(journal [][]byte) (records []consensus.Record, _ error) {
 
 // salvage adds what the folders that were cut off hold past the node's log.
 func (n *stopped) salvage(s *Survivor, from *uint64) error {
-	folders, err := n.store.CutOff()
-	if err != nil || len(folders) == 0 {
-		return err
+	folders, _ := n.store.CutOff() // The file's Unseen has that error.
+	if len(folders) == 0 {
+		return nil
 	}
 	live, err := voter.ReadJournal(n.store)
 	if err != nil {

@@ -30,8 +30,8 @@ func (s *Store) ExtractBefore(end uint64) error {
 }
 
 func (s *Store) extract(dir string, base Anchor, end uint64) error {
-	k, err := skip{first: base.Size()}, error(nil)
-	if k.end, err = s.Anchor(end); err != nil {
+	last, err := s.Anchor(end)
+	if err != nil {
 		return err
 	}
 	o := s.options
@@ -45,7 +45,7 @@ func (s *Store) extract(dir string, base Anchor, end uint64) error {
 	if err := disk.WriteFile(o.FS, filepath.Join(dir, headName), nil); err != nil { // as keepLabels does
 		return err
 	}
-	return disk.WriteFile(o.FS, filepath.Join(dir, skippedName), k.encode())
+	return disk.WriteFile(o.FS, filepath.Join(dir, skippedName), skip{first: base.Size(), end: last}.encode())
 }
 
 // copyBlocks fills a new store from a base up to the first certificate at or after an index.
