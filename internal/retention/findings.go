@@ -49,6 +49,9 @@ type Report struct {
 func (k *Keeper) UseArchive(use Use) {
 	k.log.UseArchive(use.Archive, use.Known)
 	k.use.Store(&use)
+	if use.Doubted { // After a restart, the log could take that room before the first step.
+		k.log.KeepRoomToExtract(listInterval)
+	}
 }
 
 // LackArchive says why the archive that the node should keep cannot be opened. That stands until UseArchive.

@@ -89,3 +89,27 @@ func TestAVoterSavesEveryDamagedSealAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAThinLogThatALossHasStoppedHasRoomToSetItsPartAside(t *testing.T) {
+	t.Parallel()
+	h, fsys := forgetfulHistory(100), disk.NewMem()
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		o := h.retaining(fsys, objects)
+		o.Thin = true
+		s := open(t, o)
+		h.fill(t, s)
+		testkit.Must(t, s.checkpoint())
+		fsys.SetCapacity(bytesIn(fsys, testDir) * 2)
+		objects.lose(t, "*00000.*")
+		follow(s, 5*pack, true)
+		for s.Ready() == nil && s.checkpoint() == nil && s.Sync() == nil {
+			h.Fill(333)
+			testkit.Must(t, h.add(s, len(h.Blocks)-1))
+		}
+		testkit.Must(t, o.Archive.GiveUp(t.Context(), 0, pack))
+		if err := retainAWhile(s); s.First() < 4*pack || s.Ready() != nil {
+			t.Fatalf("%+v: %v", s.Status(), err)
+		}
+	})
+}

@@ -167,6 +167,9 @@ func (k *Keeper) retain() (more bool, err error) {
 		moreSurplus, surplusErr := k.dropSurplus(use, e)
 		more, err = more || moreSurplus, errors.Join(err, surplusErr)
 	}
+	if e.Doubted || err != nil {
+		k.log.KeepRoomToExtract(listInterval)
+	}
 	if exposed := k.exposed.Load(); exposed > 0 && exposed < k.log.First() && !k.log.Full() { // A full disk would keep it from ever serving.
 		mayDrop = false
 	}

@@ -64,7 +64,7 @@ func (k *Keeper) examineAlike(use Use, from, to uint64) (_ Match, end uint64, _ 
 	given, listErr := use.Archive.GivenUpTo(k.ctx, from)
 	if listErr != nil {
 		return Unseen, to, listErr
-	} else if given > 0 {
+	} else if given > 0 && !k.log.Full() { // A full disk has room for one pack at a time.
 		return match, min(to, given), err
 	}
 	match, err = k.examine(use, from, packEnd(from+1))

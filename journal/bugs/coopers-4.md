@@ -8,6 +8,8 @@
 
 **Fix.** The rule now says to set such entries aside. The node copies just them into a small log in `set-aside/`, and prunes on. It serves them from there, as [inventory-37](inventory-37.md) describes. Setting the log's own files aside would have freed no room.
 
-**Test.** `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart` and `TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp` in `internal/retention`.
+A model tester then filled the disk before the give-up, so that the copy had no room. Such a node now stops its log early while the archive is in doubt or fails. The tester also found that `tally audit` called the folder bad for having no snapshot. It now checks the entries, and is incomplete.
 
-**Cost.** The copy needs room. Those entries are no longer found by id, and the node raises `archive_incomplete` until the folder is moved.
+**Test.** `TestAThinLogThatALossHasStoppedHasRoomToSetItsPartAside`, `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart` and `TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp` in `internal/retention`.
+
+**Cost.** A disk that something else has filled needs room for the copy. Those entries are no longer found by id, and the node raises `archive_incomplete` until the folder is moved.

@@ -6,7 +6,7 @@
 
 **Cause.** A pack without its head counted as gone, though the head follows from its parts. And the roots lie in `index/`, which a restore replaced.
 
-**Fix.** A node hashes such a pack's parts, and proves and serves by that. A restore leaves the roots, and adds the backup's.
+**Fix.** A node hashes such a pack's parts, and proves and serves by that. A model tester found that this hid a damaged head, which now raises its alarm all the same. A restore leaves the roots, and adds the backup's.
 
 **Still open.** If the parts are gone too, and no voter or backup has the roots, the sibling hashes are nowhere. An earlier seal may still prove some packs, but only under an old certificate; see [inventory-37](inventory-37.md).
 

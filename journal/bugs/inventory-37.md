@@ -8,7 +8,7 @@
 
 **Fix.** A log that reaches the pack's end yields the pack's root, even if it starts inside. That root is proved against the node's own tree, and the log then gives the entries and their proofs.
 
-**Still open.** A log that ends inside the pack leads to no known root. It could be served only under its own old certificate. That would not show the entry to be in today's log, and an answer has one certificate, which is also the node's verified index.
+**Still open.** A log that ends inside the pack leads to no known root. Its own old certificate would not show the entry to be in today's log, and an answer has one certificate, which is also the node's verified index. Another node that has the rest of the pack could give the proof, as a model tester showed with a thin learner, but nodes do not put their parts together.
 
 **Test.** `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart`. `TestALogThatWasSetAsideWithWrongResultsIsNotServed` guards the proof.
 

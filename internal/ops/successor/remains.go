@@ -105,7 +105,7 @@ func (n *stopped) salvageFolder(folder string, from *uint64, wantsVotes bool) (r
 		vote, ok := record.(consensus.Recorder)
 		return ok && position.Of(last.Certificate.Tail).Before(vote.At)
 	})
-	if voted && wantsVotes {
+	if (voted || journal.Damaged) && wantsVotes {
 		r.Journal, r.JournalDamaged = journal.Records, journal.Damaged
 	}
 	if records, err = r.records(); err != nil || len(records) == 0 || n.store.LacksIDs() {

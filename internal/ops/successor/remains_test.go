@@ -2,6 +2,7 @@ package successor_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -139,4 +140,19 @@ func TestWhereverRecentDamageLiesNothingIsDroppedUnasked(t *testing.T) {
 	if refused > tried/4 {
 		t.Errorf("it refused %d times of %d, though little of the file is entries", refused, tried)
 	}
+}
+
+func TestABatchWhoseVoteIsDamagedIsNotDroppedUnasked(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	payment, _, _ := d.loseAsItSigns()
+	file, raw := logFile(d.Voters[0])
+	end := 0
+	for batch := bytes.Index(raw, payment.Attachment); end < batch; { // A record's header has 9 bytes, with the length after the first.
+		end += 9 + int(binary.BigEndian.Uint32(raw[end+1:]))
+	}
+	clear(raw[end:])
+	testkit.Must(t, os.WriteFile(file, raw, 0o600))
+	d.fence(d.Voters[0])
+	d.MustFail(4, d.found(d.planVoters("d", "e")...), "its last votes")
 }

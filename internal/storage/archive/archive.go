@@ -97,6 +97,7 @@ type Archive struct {
 	kept      *lru.Cache[roots.Subtree, keptAnswer] // what that has answered
 
 	partless  *lru.Cache[uint64, time.Time] // until when a pack that has lost its head counts as having lost parts too
+	report    atomic.Pointer[func(error)]
 	claim     claim
 	synced    atomic.Bool
 	fetches   singleflight.Group // of heads

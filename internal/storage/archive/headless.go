@@ -32,8 +32,14 @@ func (a *Archive) readTable(ctx context.Context, pack uint64) (*table, error) {
 		a.partless.Add(pack, time.Now().Add(unknownFor))
 		return nil, err
 	}
+	if report := a.report.Load(); report != nil {
+		(*report)(err)
+	}
 	return t, nil
 }
+
+// ReportTo names who hears of each head that a read has done without.
+func (a *Archive) ReportTo(report func(error)) { a.report.Store(&report) }
 
 // hashedPart is a part with the rows that a head has of its records.
 type hashedPart struct {

@@ -277,3 +277,16 @@ func TestALogThatWasSetAsideIsSoundToAReaderAndALossToANode(t *testing.T) {
 		}
 	}
 }
+
+func TestADamagedHeadRaisesItsAlarmThoughThePartsAnswer(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	objects := h.archived(t)
+	o := h.retaining(disk.NewMem(), objects)
+	s := open(t, o)
+	h.fill(t, s)
+	testkit.Must(t, errors.Join(pruneTo(s, s.Size()), os.Truncate(logtest.Must(filepath.Glob(objects + "/*/packs/*/*.head"))[0], 100_000)))
+	if _, err := s.Record(77); err != nil || !hasAlarm(o, "archive_damaged") {
+		t.Fatalf("got %v, and alarms %v", err, o.Alarms.List())
+	}
+}

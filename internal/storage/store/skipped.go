@@ -98,8 +98,8 @@ func (s *Store) RemoveSkipped(old Skipped) error {
 	return disk.RemoveAll(s.options.FS, old.Dir) // It goes by name, so the note is last.
 }
 
-// readsSkipped reports that the store only reads, and that its folder is a skipped log, whose head is empty on purpose.
-func (s *Store) readsSkipped() bool {
+// ReadsSkipped reports that the store only reads, and that its folder is a skipped log, whose head is empty on purpose.
+func (s *Store) ReadsSkipped() bool {
 	file, _ := disk.ReadFile(s.options.FS, s.path(skippedName)) // Without the note it is any other folder.
 	_, noted := parseSkip(file)
 	return noted && s.options.ReadOnly
