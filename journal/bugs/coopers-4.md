@@ -8,7 +8,7 @@
 
 **Fix.** The rule now says to set such entries aside. The node copies just them into a small log in `set-aside/`, and prunes on. It serves them from there, as [inventory-37](inventory-37.md) describes. Setting the log's own files aside would have freed no room.
 
-A model tester then filled the disk before the give-up, so that the copy had no room. Such a node now stops its log early while the archive is in doubt or fails. The tester also found that `tally audit` called the folder bad for having no snapshot. It now checks the entries, and is incomplete.
+A model tester then filled the disk before the give-up, so that the copy had no room. Such a node now stops its log early while the archive is in doubt or fails. The tester's script waits for a disk with no byte free, so it passed as a copy that waits for `disk_full`. The tester also found that `tally audit` called the folder bad for having no snapshot. It now checks the entries, and is incomplete.
 
 **Test.** `TestAThinLogThatALossHasStoppedHasRoomToSetItsPartAside`, `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart` and `TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp` in `internal/retention`.
 

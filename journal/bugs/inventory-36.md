@@ -8,7 +8,7 @@
 
 **Fix.** A node hashes such a pack's parts, and proves and serves by that. A model tester found that this hid a damaged head, which now raises its alarm all the same. A restore leaves the roots, and adds the backup's.
 
-**Still open.** If the parts are gone too, and no voter or backup has the roots, the sibling hashes are nowhere. An earlier seal may still prove some packs, but only under an old certificate; see [inventory-37](inventory-37.md).
+**Still open.** If the parts are gone too, and no voter or backup has the roots, the sibling hashes are nowhere, unless a learner still holds those packs. Learners are not asked for roots. An earlier seal may still prove some packs, but only under an old certificate; see [inventory-37](inventory-37.md).
 
 **Test.** `TestANodeReadsPacksWhoseHeadsAreLostWithNoVotersRoots` and `TestARestoreKeepsTheRootsOfPacksThatTheBackupLacks`.
 

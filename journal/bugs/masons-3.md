@@ -12,9 +12,9 @@
 
 Mending the voter's log in `fence` was not possible, since the other survivors are stopped then.
 
-A model tester then found that a journal was passed over if its only late vote was the damaged one. Its batch is now owed too.
+A model tester then found that a journal was passed over if its only late vote was the damaged one. Its batches are now inherited if they lie in one lane, which fixes their order. `found` still demands `--give-up` for any that the damage took.
 
-**What is left.** Such a batch cannot be inherited, since only the vote says where its entries go. Damage that takes a voter's last votes whole, with their batches and with nothing sound after them, leaves no trace once a reboot has taken the mark. `found` then only says that the log's end was damaged.
+**What is left.** Batches of two lanes are given up, since only the vote had their order. Damage that takes a voter's last votes whole, with their batches and with nothing sound after them, leaves no trace once a reboot has taken the mark. `found` then only says that the log's end was damaged.
 
 **Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth. For the second fix, see `remains_test.go` in `internal/ops/successor`, which also damages one log in 100 places in turn.
 

@@ -50,6 +50,12 @@ func (d *drill) rotBehindAPayment(end func(*testcluster.Node)) (payment client.C
 	d.Learners[0].Stop()
 	payment = pay(500)
 	index = d.submit(payment, d.Voters[0]).Index
+	d.Await(func() error { // The other two may have certified it without this one's vote.
+		if !hasWritten(d.Voters[0], payment.ID[:]) {
+			return os.ErrNotExist
+		}
+		return nil
+	})
 	for _, n := range d.Voters {
 		end(n)
 	}

@@ -175,17 +175,17 @@ func (e *estate) historyTo(size uint64, stretches []*held) *verify.History {
 
 func byEpoch(a, b verify.Handover) int { return cmp.Compare(a.Membership.Epoch, b.Membership.Epoch) }
 
-// replay runs a journal that was set aside from the latest certificate within the estate. left is [consensus.Unfinished.Left].
-func (e *estate) replay(m *mending, journal [][]byte, stretches []*held) (_ *held, left uint64, _ error) {
+// replay runs a journal that was set aside from the latest certificate within the estate.
+func (e *estate) replay(m *mending, journal [][]byte, stretches []*held, more ...consensus.Record) (_ *held, u consensus.Unfinished, _ error) {
 	records, err := decodeRecords(journal)
 	if err != nil {
-		return nil, 0, err
+		return nil, u, err
 	}
 	trust, order, err := e.lastCertified(stretches)
 	if err != nil {
-		return nil, 0, err
+		return nil, u, err
 	}
-	u, err := voter.Finish(records, trust, order, func(after int64, each func(verify.ID, uint64)) error {
+	u, err = voter.Finish(append(records, more...), trust, order, func(after int64, each func(verify.ID, uint64)) error {
 		for id, index := range m.ids {
 			if id.Time() > after && index < trust.Size() {
 				each(id, 0)
@@ -194,17 +194,17 @@ func (e *estate) replay(m *mending, journal [][]byte, stretches []*held) (_ *hel
 		return nil
 	})
 	if err != nil {
-		return nil, 0, err
+		return nil, u, err
 	}
 	h := &held{name: m.name, last: trust.Tail()}
 	if h.Stretch, h.handovers, err = stretchOf(trust, u); err != nil {
-		return nil, 0, err
+		return nil, u, err
 	}
 	history, err := trust.History().Advance(h.handovers...)
 	if err != nil {
-		return nil, 0, err
+		return nil, u, err
 	}
-	return h, u.Left, h.check(history)
+	return h, u, h.check(history)
 }
 
 // lastCertified is the latest end of a block within the estate, with its ordering state.
@@ -233,7 +233,12 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 		if cluster := consensus.LastStamp(records).Cluster; len(records) == 0 || cluster != e.trust.History().Cluster() && cluster != (verify.ClusterID{}) {
 			continue
 		}
-		h, left, err := e.replay(m, m.Journal, stretches)
+		h, u, err := e.replay(m, m.Journal, stretches)
+		cut := m.JournalDamaged && u.Left > 0
+		// The damage may have taken other batches with the vote, so the operator must still give those up.
+		if cut && u.Filler != nil && !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() }) {
+			h, u, err = e.replay(m, m.Journal, stretches, *u.Filler)
+		}
 		if recent := e.source.IDs; m.cutAt < e.source.Size() && (recent == nil || recent.First > m.cutAt) { // A resend could be logged twice.
 			err = fmt.Errorf("the file of %s lacks the ids of its entries; fence it again with --from %d", e.source.Name, m.cutAt)
 		}
@@ -242,7 +247,8 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 			continue
 		}
 		stretches = append(stretches, h)
-		if e.takeCertified(h, stretches); m.JournalDamaged && left > 0 {
+		if e.takeCertified(h, stretches); cut {
+			left := max(u.Left, 1)
 			e.owe(h.end()+left, fmt.Errorf("%s may have signed %d entries or more, but its last votes in %s are damaged; fence a node that has them", m.name, h.end()+left, m.Folder))
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/client"
@@ -55,8 +56,9 @@ func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 	far := logtest.Must(successor.ReadSurvivor(d.files[1]))
 	far.Stretch, far.IDs.IDs = nil, append(far.IDs.IDs, payment.ID[:]...)
 	testkit.Must(t, jsonfile.Write(d.files[1], far, 0o600))
-	if size := d.mustFound(d.found(voters...), "--dry-run").Genesis.Inherited(); size != index {
-		t.Errorf("it inherits %d entries, though entry %d would be a resend", size, index)
+	signed := successor.Command{Index: index, ID: payment.ID, Submitter: "admin"}
+	if slices.Contains(d.mustFound(d.found(voters...), "--dry-run").Uncertified, signed) {
+		t.Errorf("it inherits entry %d, though that would be a resend", index)
 	}
 	far.IDs = nil
 	testkit.Must(t, jsonfile.Write(d.files[1], far, 0o600))
@@ -71,7 +73,7 @@ func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 	spoil(t, aside, payment.Attachment, -1) // That undoes it.
 	d.files = nil
 	d.fence(a, learner)
-	if f := d.mustFound(d.found(voters...)); index < f.Certified || !slices.Contains(f.Uncertified, successor.Command{Index: index, ID: payment.ID, Submitter: "admin"}) {
+	if f := d.mustFound(d.found(voters...)); index < f.Certified || !slices.Contains(f.Uncertified, signed) {
 		t.Fatalf("entry %d is not among those that have no certificate: %v", index, f.Uncertified)
 	}
 	d.begin([]*testcluster.Node{a, learner}, voters...)
@@ -142,10 +144,10 @@ func TestWhereverRecentDamageLiesNothingIsDroppedUnasked(t *testing.T) {
 	}
 }
 
-func TestABatchWhoseVoteIsDamagedIsNotDroppedUnasked(t *testing.T) {
+func TestABatchWhoseVoteIsDamagedIsInherited(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{})
-	payment, _, _ := d.loseAsItSigns()
+	payment, index, _ := d.loseAsItSigns()
 	file, raw := logFile(d.Voters[0])
 	end := 0
 	for batch := bytes.Index(raw, payment.Attachment); end < batch; { // A record's header has 9 bytes, with the length after the first.
@@ -154,5 +156,16 @@ func TestABatchWhoseVoteIsDamagedIsNotDroppedUnasked(t *testing.T) {
 	clear(raw[end:])
 	testkit.Must(t, os.WriteFile(file, raw, 0o600))
 	d.fence(d.Voters[0])
-	d.MustFail(4, d.found(d.planVoters("d", "e")...), "its last votes")
+	found := d.found(d.planVoters("d", "e")...)
+	refusal := d.Run(found...)
+	_, rest, _ := strings.Cut(refusal.Stderr, "--give-up ")
+	if refusal.Code != 4 || !strings.Contains(refusal.Stderr, "its last votes") {
+		t.Fatalf("found says %+v", refusal)
+	}
+	f := d.mustFound(found, "--give-up", strings.TrimSpace(rest))
+	if f.GivenUp.First <= index && f.GivenUp.Last > f.GivenUp.First {
+		t.Skip("another batch has shared the slot, so only the vote knew their order")
+	} else if !slices.ContainsFunc(f.Uncertified, func(c successor.Command) bool { return c.ID == payment.ID }) {
+		t.Errorf("entry %d is not among %v", index, f.Uncertified)
+	}
 }
