@@ -21,7 +21,10 @@ func (b *book) batchState(owner, batch string, file Digest) BatchState {
 func (b *book) standing(owner, batch string, file Digest) BatchStanding {
 	x := b.batchesByName[batchKey{owner, batch}]
 	s := BatchStanding{BatchState: b.batchState(owner, batch, file), Compared: b.marksOf(x).u64(markComparedAt), Decided: b.marksOf(x).u64(markDecidedAt)}
-	s.Unnoted = max(s.Forgotten, b.partlyNotedUntil(owner))
+	s.Unnoted, s.Issuer = max(s.Forgotten, b.partlyNotedUntil(owner)), owner == b.issuer
+	if b.partlyNoted.Len() > 0 {
+		s.Upgraded = row(b.partlyNoted.Read(0)).u64(0)
+	}
 	if x != nil {
 		blocks := x.owner.byHand.blocks
 		older := sort.Search(len(blocks), func(i int) bool { return row(b.payments.Read(blocks[i]*blockRows)).paymentEntry() >= s.Compared })

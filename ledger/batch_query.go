@@ -52,6 +52,10 @@ type BatchStanding struct {
 	// Ageing says that the owner's payments by hand since Compared have filled a third of the room that they have.
 	// A sender that compares its lines again and begins another run now needs no history.
 	Ageing bool
+	// Upgraded is the entry that ended version 4 in a ledger with accounts, or zero. Before it, a line took the note of an equal one in another batch.
+	Upgraded uint64
+	// Issuer says that the caller may have funded new accounts of other owners.
+	Issuer bool
 }
 
 // StandingQuery is a [BatchQuery] with a longer answer. It needs version 5.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
@@ -147,8 +146,11 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 	}
 	for _, s := range spellings {
 		// Only the newest of equal notes is found, and it may hide that of the spelling's own entry.
-		if s.same || b.version >= 5 && referenced >= s.entry {
-			entry = max(entry, cmp.Or(s.entry, referenced))
+		// Or that entry is a hold, and the note a later post's. So only a waiver of the note covers it.
+		if b.version >= 5 && referenced >= s.entry {
+			entry = max(entry, referenced)
+		} else if s.same {
+			entry = max(entry, s.entry)
 		}
 	}
 	// Versions 2 and 3 remembered the lines of files among the references.

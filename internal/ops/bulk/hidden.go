@@ -13,23 +13,38 @@ import (
 // The run is then waived past it, and the histories are read up to it instead.
 
 // doubtRepeats has the histories read if lines of the repeated batch may have been booked past equal ones of a later batch, whose
-// notes they took under version 4. That needs a waiver, or a reference and an interruption.
-func (j *Job) doubtRepeats(c *comparison, left []uint32, entries []uint64) {
+// notes they took under version 4. That needs a reference or a waiver, and a run under version 5 may have cleared the waiver.
+func (j *Job) doubtRepeats(ctx context.Context, c *comparison, left []uint32, entries []uint64) error {
 	c.hiddenUntil = min(c.repeated.Waived, c.excused)
-	if c.repeated.Booked == c.repeated.Done-c.repeated.Refused {
-		return
+	if c.before.marked && c.repeated.Began > c.before.Upgraded {
+		return nil
 	}
 	for i, entry := range entries {
 		at, listed := findLine(c.repeatedLines, entry)
-		if _, own := ledger.Unwrap(j.line(left[i]).Command()); listed && own.Text == "" && c.repeatedLines[at].Name != j.names[left[i]] {
+		if _, own := ledger.Unwrap(j.line(left[i]).Command()); listed && (own.Text == "" || mayBeRespelt(own.Text)) && c.repeatedLines[at].Name != j.names[left[i]] {
 			c.hiddenUntil = c.excused
 		}
 	}
+	if !c.before.marked {
+		return nil
+	}
+	repeated, err := askFor[ledger.BatchStanding](ctx, j, ledger.StandingQuery(j.Repeats, ledger.Digest{}))
+	if repeated.Decided != 0 {
+		c.hiddenUntil = c.excused
+	}
+	return err
 }
 
-// excuseSpellings clears the entries that booked a line's reference with other leading zeros, and paid something else.
-// The ledger keeps only a hash of what a reference booked. If any line is truly stopped, all stay listed.
+func mayBeRespelt(reference string) bool {
+	return reference != "" && strings.Trim(reference, "0123456789") == ""
+}
+
+// excuseSpellings clears the entries that the ledger names only because a line's reference was booked with other leading zeros.
+// It keeps only a hash of what that booked. If any line is truly stopped, or the histories are not to be read, all stay listed.
 func (j *Job) excuseSpellings(ctx context.Context, c *comparison, left []uint32, entries []uint64) {
+	if j.CheckedBefore > c.below {
+		return
+	}
 	for i, entry := range entries {
 		if c.stops(entry) && (entry >= c.before.index || !j.isOnlyRespelt(ctx, j.line(left[i]).Command(), entry)) {
 			return
@@ -49,7 +64,7 @@ func (j *Job) isOnlyRespelt(ctx context.Context, line ledger.Command, entry uint
 	if posts {
 		_, own.Text = post.Payment(0, 0, own.Text)
 	}
-	if own.Text == "" || strings.Trim(own.Text, "0123456789") != "" {
+	if !mayBeRespelt(own.Text) {
 		return false
 	}
 	if posts {
@@ -60,12 +75,20 @@ func (j *Job) isOnlyRespelt(ctx context.Context, line ledger.Command, entry uint
 		plain, _ = post.Payment(hold.From, hold.To, "")
 	}
 	booked, under := ledger.Unwrap(j.commandAt(ctx, entry))
+	if earlier, is := booked.(ledger.Post); is {
+		_, under.Text = earlier.Payment(0, 0, under.Text)
+		return under.Text != "" && ledger.Unpadded(under.Text) != ledger.Unpadded(own.Text)
+	}
+	if _, held := booked.(ledger.Hold); under.Text == own.Text {
+		return posts && held
+	} else if ledger.Unpadded(under.Text) != ledger.Unpadded(own.Text) {
+		return under.Text != ""
+	}
 	made := map[ledger.Transfer]bool{}
 	for _, t := range ledger.PaymentsOf(booked) {
 		made[t] = true
 	}
-	return under.Text != own.Text && ledger.Unpadded(under.Text) == ledger.Unpadded(own.Text) &&
-		!slices.ContainsFunc(ledger.PaymentsOf(plain), func(t ledger.Transfer) bool { return made[t] })
+	return !slices.ContainsFunc(ledger.PaymentsOf(plain), func(t ledger.Transfer) bool { return made[t] })
 }
 
 // commandAt gives nil if the entry cannot be read now.

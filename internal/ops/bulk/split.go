@@ -9,18 +9,30 @@ import (
 
 	"tally/client"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // accountQueries are asked at a time.
 const accountQueries = 32
 
-// checkSplitAccounts refuses a row such as 7000,1000,101,500 if it could also be meant for an open account 101,500.
-func (j *Job) checkSplitAccounts(ctx context.Context) error {
+// CheckSplitAccounts refuses a row such as 7000,1000,101,500 if it could also be meant for an open account 101,500.
+// [Job.Run] does that too. It needs no batch.
+func (j *Job) CheckSplitAccounts(ctx context.Context) (err error) {
+	if len(j.File.SplitAccounts()) == 0 {
+		return nil
+	}
+	if j.fresh, err = j.passBarrier(ctx); err != nil {
+		return err
+	}
 	asking, during := errgroup.WithContext(ctx)
 	asking.SetLimit(accountQueries)
 	for _, split := range j.File.SplitAccounts() {
 		asking.Go(func() error {
-			switch _, err := j.ask(during, ledger.AccountQuery(split.Account)); {
+			_, err := j.ask(during, ledger.AccountQuery(split.Account))
+			if split.Debited() && errors.Is(err, client.ErrDenied) { // Another's account is no payer without a mandate.
+				_, err = j.ask(during, ledger.MandateQuery(split.Account, verify.Owner(j.Cluster.Name())))
+			}
+			switch {
 			case errors.Is(err, client.ErrNotFound):
 				return nil
 			case err != nil && !errors.Is(err, client.ErrDenied):

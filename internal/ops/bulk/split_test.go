@@ -23,3 +23,9 @@ func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
 	w.want(withTotal("from,to,amount,reference\n1,102,7000,417\n", "7000"), "ok, 1 booked")
 	w.want(w.jobOf("june", "amount,from,to,reference\n7000,1,101,501\n"), "ok, 1 booked")
 }
+
+func TestAnAccountThatTheSenderMayNotDebitStopsNoRow(t *testing.T) {
+	w := start(t)
+	w.must(ledger.Open{Account: 1102, Owner: "bob"})
+	w.want(w.jobOf("may", "from,to,amount,reference\n1,102,7000,417\n"), "ok, 1 booked")
+}

@@ -106,9 +106,9 @@ func (j *Job) findUnnoted(ctx context.Context, c *comparison, places []uint32, e
 
 // notesSuffice says that a line cannot repeat what the ledger lacks, since that is only the posts and opens of version 4.
 // Such a post had its hold's reference, which tells it from a line with another. The ledger has answered for its other spellings.
-// Such an open credited an account that the sender may read.
+// Such an open credited an account that the sender may read, unless that is the issuer.
 func (u *unnoted) notesSuffice(line due, credited *history) bool {
-	return u.after.Forgotten == 0 && u.hiddenUntil <= u.since && line.Text != "" && credited.failure == denied
+	return u.after.Forgotten == 0 && !u.after.Issuer && u.hiddenUntil <= u.since && line.Text != "" && credited.failure == denied
 }
 
 // ownHold leaves out the placer, since only that may post a hold.

@@ -277,3 +277,18 @@ func TestAForgottenPostIsKnownByItsOwnReferenceToo(t *testing.T) {
 	w.want(w.job("may", "1,2,20,417"), "1 of its unpaid lines")
 	w.wantPaid(2, 20)
 }
+
+func TestARunGoesOnIfTheUpgradeIsFinishedWhileItCompares(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3)
+	w.begin(4, nil)
+	w.want(through(&beside{w, 1, func() { w.begin(newest, nil) }}, w.job("may", "1,2,7")), "ok, 1 booked")
+}
+
+func TestAnIssuersLineIsNotComparedUntilItsUnnotedOpensAre(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 4)
+	w.must(pay(1, 2, 20), ledger.Open{Account: 500, Owner: "bob", From: 2, Amount: 7})
+	w.begin(newest, nil)
+	w.want(through(payerOnly{w, 0}, w.job("may", "2,500,7,INV-1")), "1 unpaid lines could not be compared")
+}

@@ -78,7 +78,9 @@ func (j *Job) excuseRepeats(ctx context.Context, c *comparison, left []uint32, e
 	if places == nil {
 		return nil
 	}
-	j.doubtRepeats(c, left, entries)
+	if err := j.doubtRepeats(ctx, c, left, entries); err != nil {
+		return err
+	}
 	hidden, err := j.findEquals(ctx, j.Repeats, places)
 	if err != nil {
 		return err

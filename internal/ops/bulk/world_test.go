@@ -193,6 +193,8 @@ func (w *world) Query(_ context.Context, query []byte, _ client.Freshness) (clie
 	data, err := w.ledger.Query(machine.Caller{Name: user}, query)
 	if errors.Is(err, machine.ErrNotFound) {
 		err = client.ErrNotFound
+	} else if errors.Is(err, machine.ErrDenied) {
+		err = client.ErrDenied
 	} else if err != nil {
 		err = fmt.Errorf("%w: %w", client.ErrInvalid, err)
 	}

@@ -2,7 +2,9 @@ package bulkfile
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,7 +27,7 @@ func (d *decoder) doubtCommas(r *row) (found doubt) {
 			case !differs:
 			case isAccount(column) && d.columns[at+1] != "memo": // Short accounts stand beside other numbers in every row.
 				account, _ := Format{DecimalMark: "."}.whole(other.cell, 64)
-				r.splits = append(r.splits, SplitAccount{Account: account, row: r.number, column: column, first: r.cells[at], joinedCell: other})
+				r.splits = append(r.splits, SplitAccount{Account: account, row: r.number, column: column, first: r.cells[at], returns: r.fields.GetReturn() != nil, joinedCell: other})
 			default:
 				if found = (doubt{twoReadings(column, r.cells[at], other.cell), other.inTotal}); !found.inTotal {
 					return found
@@ -45,10 +47,11 @@ func twoReadings(column, first, joined string) error {
 
 // firstMovable is past a date such as 2027-01-05, which shows by its place that nothing before it has moved.
 func (t *table) firstMovable(cells []string) int {
-	if date := t.cell(cells, "date"); date == "" || isDigits(date) {
+	at, date := slices.Index(t.columns, "date"), t.cell(cells, "date")
+	if date == "" || isDigits(date) || at > 0 && t.columns[at-1] == ignored { // That column may hold dates too.
 		return 0
 	}
-	return slices.Index(t.columns, "date") + 1
+	return at + 1
 }
 
 // mayGoOn says that the cell which starts in one column could take in a later one too. Text could, unless a number
@@ -61,8 +64,11 @@ func (t *table) mayGoOn(r *row, at, next int) bool {
 	case !isText(column):
 		return (isAccount(column) || slices.Contains(amountColumns, column)) && !notDigit(rune(after[0]))
 	}
-	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isProse(next-1, next+1)
+	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isProse(next-1, next+1) || endsInSum.MatchString(before+","+after)
 }
+
+// endsInSum finds US$1,350 and EUR12,50.
+var endsInSum = regexp.MustCompile(`\D[1-9]\d{0,2},\d{3}(\.\d+)?$|\d,\d\d$`)
 
 func isText(column string) bool {
 	return column == ignored || column == "memo" || strings.HasSuffix(column, "reference")
@@ -102,10 +108,10 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 }
 
 // paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
-// another reference alone counts only for an ignored number, or a remark that is prose.
+// another reference alone counts only for an ignored number, or prose.
 func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
 	column := d.columns[at]
-	telling := isRemark(column) && r.isProse(at, end)
+	telling := isText(column) && r.isProse(at, end)
 	telling = telling || column == ignored && isNumber(r.cells[at]+r.cells[at+1]) && !r.isSpaced(at, end)
 	if isText(column) && !telling && !slices.ContainsFunc(d.columns[at+1:len(r.cells)], isNumeric) {
 		return false
@@ -119,7 +125,7 @@ func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
 		return other.err == nil
 	}
 	own := check(r.fields)
-	return own.err == nil && (ledger.ContentsOf(other.plain) != ledger.ContentsOf(own.plain) || telling && other.reference != own.reference)
+	return own.err == nil && (ledger.ContentsOf(other.plain) != ledger.ContentsOf(own.plain) || telling && (other.reference != own.reference || !isRemark(column)))
 }
 
 func isNumeric(column string) bool {
@@ -130,8 +136,8 @@ func isAccount(column string) bool { return column == "from" || column == "to" |
 
 // decimalMarkOf gives the mark under which a text with commas is a number for its column, or none.
 func (f Format) decimalMarkOf(text, column string) string {
-	if column == ignored { // It may hold hours, or a deduction.
-		text, f.Decimals = strings.TrimPrefix(text, "-"), new(max(f.decimals(), 2))
+	if column == ignored { // It may hold hours, a rate, or a deduction.
+		text, f.Decimals = strings.TrimPrefix(text, "-"), new(18)
 	}
 	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
 		return "."
@@ -175,8 +181,12 @@ type SplitAccount struct {
 
 	row           int
 	column, first string
+	returns       bool
 	joinedCell
 }
+
+// Debited says that the row would pay from the account.
+func (s SplitAccount) Debited() bool { return s.column == "from" && !s.returns }
 
 // Doubt says why the row is refused if the account is open.
 func (s SplitAccount) Doubt() error {
@@ -200,3 +210,18 @@ func (b *builder) addSplit(s SplitAccount) {
 		b.split[key], b.splits = true, append(b.splits, s)
 	}
 }
+
+// settleSplits drops those that a total rules out, and refuses one that the file itself opens.
+func (b *builder) settleSplits() error {
+	b.splits = slices.DeleteFunc(b.splits, func(s SplitAccount) bool { return s.inTotal && b.checked })
+	byNumber := func(s SplitAccount, account uint64) int { return cmp.Compare(s.Account, account) }
+	sorted := slices.SortedFunc(slices.Values(b.splits), func(s, other SplitAccount) int { return byNumber(s, other.Account) })
+	for _, opened := range b.opens {
+		if i, _ := slices.BinarySearchFunc(sorted, opened.first, byNumber); i < len(sorted) && sorted[i].Account-opened.first < opened.count {
+			return sorted[i].Doubt()
+		}
+	}
+	return nil
+}
+
+type accountRange struct{ first, count uint64 }

@@ -6,21 +6,26 @@ func TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment(t *testing.T) {
 	const hours, memo = "from,to,name,hours,amount,memo\n", "from,to,memo,amount,reference\n"
 	format := Format{Ignore: []string{"name", "hours"}}
 	for text, want := range map[string]string{
-		hours + "100,101,Smith, John,40,1200\n":                                       "line 2: its ignored cell could be Smith or Smith,John",
-		hours + "100,101,Smith,John,40,1200\n":                                        "--total",
-		memo + "100,101,rest of 2,500,1200\n":                                         "its memo could be",
-		memo + "100,101,invoices 1016,1017,1200\n":                                    "its memo could be",
-		memo + "100,101,flat, 2,1200\n":                                               "its memo could be",
-		"from,to,reference,amount,memo\n100,101,17, 18,1200\n":                        "its reference could be",
-		"name,hours,from,to,amount,memo\nSmith, John,40,1000,1001,1200\n":             "its ignored cell could be",
-		"from,to,name,hours,amount,reference,memo\n100,101,Smith, John, Jr,40,1200\n": "not a plain number",
-		"from,to,amount,memo,reference\n100,101,1200,rent, January\n":                 "its memo could be",
+		"from,to,amount,reference,memo\n100,101,7000,Rent, February\n":                 "its reference could be",
+		hours + "100,101,Smith,1,0825,1200\n":                                          "could be 1 or 1,0825",
+		hours + "100,101,Smith,US$1,350,1200\n":                                        "could be US$1 or US$1,350",
+		"from,to,amount,reference,name,date\n100,101,1,200,INV-17,2027-01-05\n":        "its amount could be",
+		"type,account,count,from,to,amount,memo\nopen,101499,2\n,,,100,101,500,7000\n": "line 3: its to could be",
+		hours + "100,101,Smith, John,40,1200\n":                                        "line 2: its ignored cell could be Smith or Smith,John",
+		hours + "100,101,Smith,John,40,1200\n":                                         "--total",
+		memo + "100,101,rest of 2,500,1200\n":                                          "its memo could be",
+		memo + "100,101,invoices 1016,1017,1200\n":                                     "its memo could be",
+		memo + "100,101,flat, 2,1200\n":                                                "its memo could be",
+		"from,to,reference,amount,memo\n100,101,17, 18,1200\n":                         "its reference could be",
+		"name,hours,from,to,amount,memo\nSmith, John,40,1000,1001,1200\n":              "its ignored cell could be",
+		"from,to,name,hours,amount,reference,memo\n100,101,Smith, John, Jr,40,1200\n":  "not a plain number",
+		"from,to,amount,memo,reference\n100,101,1200,rent, January\n":                  "its memo could be",
 
-		hours + "100,101,\"Smith, John\",40,1200\n100,101,Smith,40,1200,rent\n100,101,Smith,40,1200,\n100,101,Smith,40,1200,4170\n": "4 lines",
-		memo + "100,101,rent,1200,417\n100,101,flat 2,1200,INV-1\n100,101,\"flat 2\",1200,418\n100, 101, rent, 1200, 419\n":         "4 lines",
-		"from,to,amount,memo,reference\n100,101,1200,rent,INV-1\n100, 101, 1200, rent, INV-2\n100,101,1200,flat 2,417\n":            "3 lines",
-		"from,to,amount,reference,memo\n100,101,1200,INV-1, rent\n":                                                                 "1 lines",
-		"type,account,memo,owner\nopen,5,savings,alice\n":                                                                           "1 lines",
+		hours + "100,101,\"Smith, John\",40,1200\n100,101,Smith,40,1200,rent\n100,101,Smith,40,1200,\n100,101,Smith,\"40\",1200,4170\n": "4 lines",
+		memo + "100,101,rent,1200,417\n100,101,flat 2,1200,INV-1\n100,101,\"flat 2\",1200,418\n100, 101, rent, 1200, 419\n":             "4 lines",
+		"from,to,amount,memo,reference\n100,101,1200,rent,INV-1\n100, 101, 1200, rent, INV-2\n100,101,1200,flat 2,417\n":                "3 lines",
+		"from,to,amount,reference,memo\n100,101,1200,INV-1,rent\n":                                                                      "1 lines",
+		"type,account,memo,owner\nopen,5,savings,alice\n":                                                                               "1 lines",
 	} {
 		wantOutcome(t, text, format, want)
 	}

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
@@ -99,9 +98,6 @@ func (f *File) Legs() (ledger.Legs, error) {
 			return nil, fmt.Errorf("%s line %d: a leg is a transfer with no reference or memo of its own", f.Name, l.Row)
 		}
 	}
-	if len(f.splits) > 0 {
-		return nil, fmt.Errorf("%s %w", f.Name, f.splits[0].Doubt())
-	}
 	return legs, nil
 }
 
@@ -159,6 +155,7 @@ type builder struct {
 	control
 	references map[[16]byte]uint32 // the row of each, by its hash
 	split      map[splitKey]bool
+	opens      []accountRange
 }
 
 func (b *builder) read(in *bufio.Reader, format Format) (err error) {
@@ -182,9 +179,10 @@ func (b *builder) read(in *bufio.Reader, format Format) (err error) {
 	case b.Len() == 0:
 		return errors.New("holds no command")
 	}
-	err = b.settle(format)
-	b.splits = slices.DeleteFunc(b.splits, func(s SplitAccount) bool { return s.inTotal && b.checked })
-	return err
+	if err := b.settle(format); err != nil {
+		return err
+	}
+	return b.settleSplits()
 }
 
 // lineError is nil if err is.
@@ -242,6 +240,9 @@ func (b *builder) add(row int, c checked) error {
 		return lineError(row, fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, c.reference))
 	case c.reference != "":
 		b.references[c.key] = uint32(row)
+	}
+	if o, opens := c.plain.(ledger.Open); opens {
+		b.opens = append(b.opens, accountRange{o.Account, uint64(max(o.Count, 1))})
 	}
 	b.count(c.plain)
 	b.append(row, c.data, c.memo)

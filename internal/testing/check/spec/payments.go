@@ -104,7 +104,9 @@ func (l *Ledger) newestEqual(b *batch, line Command) (entry uint64) {
 	for text := strings.TrimLeft(c.Under.Text, "0"); len(text) <= 63; text = "0" + text {
 		other.Under = &Reference{text, c.Under.Date}
 		if known := l.Booking(l.submitter, text, latest); known != nil && text != c.Under.Text && (line.Op != OpPost && known.essence == other.essence() || l.version >= 5 && referenced >= known.Index) {
-			entry = max(entry, known.Index)
+			if entry = max(entry, known.Index); l.version >= 5 {
+				entry = max(entry, referenced)
+			}
 		} else if known == nil && text != c.Under.Text && l.Spent(l.submitter, text, latest) {
 			entry = max(entry, referenced)
 		}
