@@ -14,3 +14,5 @@ The checker's operator keeps its resume for the cases in which the command still
 
 **Cost.** A mark goes back with a memory snapshot. So the log can fork if that voter gives a receipt and goes back within 2 s of being heard by the third, its notary is lost, the second voter is restored with its notary, and no witness objects.
 A pause that stops the third voter's clock does not count toward those 2 s.
+
+**The checker's seed.** Its schedule depends on timing, and it does not pass reliably. It ran three times with an operator that takes no resume for a lost notary or disk, before the fix of tylers-1. None met this bug. One recovered, and two stopped with a voter restored, or a notary reset, just before a power cut, as in [sheriffs-2](sheriffs-2.md).

@@ -36,6 +36,10 @@ func (w *world) changeNotary(m *machine) {
 	if m.twin || !m.running() || m.keeper(m.binding) != m.notary {
 		return
 	}
+	if m.notary != nil && !slices.ContainsFunc(m.disk.keys, func(key verify.PublicKey) bool { return rollback.Lists(m.core.Membership(), key) }) {
+		w.replaceNotary(m) // A folder without the listed key keeps no former notary.
+		return
+	}
 	w.note("notaries changed", m.identity)
 	m.former, m.notary = former{m.notary, m.binding}, w.newNotary()
 	next := m.notary

@@ -53,7 +53,6 @@ func (w *world) leaveTwo() []string {
 	case 0:
 		w.kill(other)
 	case 1:
-		other.whole = append(other.whole, other.core.Disk().Key) // It is fit, so any return to a snapshot has cost it nothing.
 		w.reboot(other)
 	}
 	return []string{other.identity, third.identity}
