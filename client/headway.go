@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"time"
 
 	"tally/verify"
@@ -41,7 +40,7 @@ func (h *headway) note(b balanceAnswer) {
 
 // judge moves the reader on from a node that stands still, and fails once all have for long.
 // The voters' own entries prompt no state hash, so a log that merely grows without one is no failure.
-func (h *headway) judge(ctx context.Context, r *Reader) error {
+func (h *headway) judge(r *Reader) error {
 	over := func(since time.Time, limit time.Duration) bool { return !since.IsZero() && time.Since(since) > limit }
 	if !h.stillOwed { // It was one node's word.
 		h.owed = time.Time{}
@@ -57,10 +56,7 @@ func (h *headway) judge(ctx context.Context, r *Reader) error {
 	cutOff := over(h.certified, tailCutOff) && over(h.arrived, tailCutOff)
 	heldBack := (over(h.grew, tailHeldBack) || over(h.owed, tailHeldBack)) && over(h.arrived, tailHeldBack)
 	if cutOff || heldBack {
-		r.seekVoters(ctx)
-		here, own := r.arrive(), r.candidates()
-		r.triesAnother(ctx, r.node(own[int(here.place)%len(own)]), here.began, errStandstill)
-		r.moveOn(here)
+		r.moveOn(r.arrive())
 		h.arrived, h.grew, h.left = time.Now(), time.Time{}, h.left+1
 	}
 	return nil

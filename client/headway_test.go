@@ -14,7 +14,7 @@ func TestAStreamGivesEachNodeATurnHoweverLongItsCallerTook(t *testing.T) {
 		r := &Reader{trust: logtest.Must(NewTrust(logtest.New("headway").Genesis))}
 		h, tried := newHeadway(), map[int32]bool{}
 		time.Sleep(2 * tailStandstill)
-		for ; h.judge(t.Context(), r) == nil; time.Sleep(movementsPoll) {
+		for ; h.judge(r) == nil; time.Sleep(movementsPoll) {
 			tried[r.favourite.Load()] = true
 		}
 		if len(tried) != len(r.candidates()) {
@@ -33,7 +33,7 @@ func TestOneNodesWordThatAnEntryIsOwedEndsNoStream(t *testing.T) {
 			for began := time.Now(); err == nil && time.Since(began) < 3*tailStandstill; time.Sleep(movementsPoll) {
 				answer.certificate.Slot++
 				h.note(answer)
-				if err = h.judge(t.Context(), r); !lasting {
+				if err = h.judge(r); !lasting {
 					answer.Last = 3
 				}
 			}

@@ -47,8 +47,13 @@ func (r *Reader) ResumeMovements(ctx context.Context, accounts []uint64, from ui
 		progress, given := newHeadway(), links{}
 		for next := from; ; {
 			moved, until, err := r.movedSince(ctx, accounts, next, progress)
+			here, arrived := r.arrive(), progress.arrived
 			if err == nil {
-				err = progress.judge(ctx, r)
+				err = progress.judge(r)
+			}
+			if own := r.candidates(); progress.arrived.After(arrived) { // Its node stands still.
+				r.seekVoters(ctx)
+				r.triesAnother(ctx, r.node(own[int(here.place)%len(own)]), here.began, errStandstill)
 			}
 			if err != nil {
 				yield(Posting{}, err)

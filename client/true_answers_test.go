@@ -97,3 +97,30 @@ func TestAnEntryHasTheIndexThatItsNodeStatesOnlyIfItsRootIsProved(t *testing.T) 
 		}
 	}
 }
+
+func TestAShorterPrefixIsNeitherFreshNorLongerThanItsNodeStates(t *testing.T) {
+	b := startBank(t)
+	voter := b.Client("admin", b.Voters[0])
+	earlier := logtest.Must(voter.Certificate(b.Context(), barrier))
+	paid := b.book(voter, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+	logtest.Must(voter.ProvedBalance(b.Context(), 10, barrier))
+	l := (&liar{edit: func(m proto.Message) {
+		switch answer := m.(type) {
+		case *tallyv1.ProveResultResponse:
+			answer.Verified.Index, answer.Verified.Root, answer.Entry = earlier.Size, earlier.Root[:], nil
+		case *tallyv1.GetHistoryResponse:
+			answer.Verified.Index, answer.Verified.Root = earlier.Size, earlier.Root[:]
+		}
+	}}).serve(t, b.Cluster, "liar")
+	r := readerWith(b, "admin", noVoters, l.address)
+	if _, err := r.Entry(b.Context(), paid, client.Freshness{MaxStaleness: time.Hour}); errors.Is(err, client.ErrNotFound) {
+		t.Errorf("a time that nothing proves has met a limit: %v", err)
+	}
+	if found, _ := r.Entry(b.Context(), paid, client.Freshness{}); !found.Verified.LogTime.IsZero() {
+		t.Errorf("it passes on the node's word, %v", found.Verified.LogTime)
+	}
+	r = readerWith(b, "admin", func(c *client.Config) { c.Alone, c.Unproved = true, true }, l.address)
+	if page, err := r.History(b.Context(), client.HistoryQuery{Account: 11}, client.Freshness{}); err != nil || page.Verified.Index != earlier.Size {
+		t.Errorf("an unproved history of %d entries is said to be of %d: %v", earlier.Size, page.Verified.Index, err)
+	}
+}

@@ -9,4 +9,5 @@
 - **Tests.** `TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog`, which fails without the fix, and `TestAnEntryHasTheIndexThatItsNodeStatesOnlyIfItsRootIsProved`.
   The tester's script and its variant pass.
 - **Cost.** One more call for each such read. The fifth release's client still reports the certificate's size there, so its next balance has a smaller index, as with that release's nodes.
-- **The checker's judge** demanded a certificate of exactly the verified index for reads of the log. It now takes a later one from a learner that never shows an exact one.
+- **The checker's judge** demanded a certificate of exactly the verified index for reads of the log. It now takes a later one from a learner that never shows an exact one, if that certificate was half a second old.
+  A model reviewer found a first version, without that last condition, to miss up to all of 197 planted faults. `TestALearnerThatIsNotCutOffHasNoExcuseForALaterCertificate` now plants them, and all are found.

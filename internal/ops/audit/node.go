@@ -28,14 +28,15 @@ func Node(ctx context.Context, node Live, o Options) (Report, error) {
 	defer watchdog.Stop()
 
 	r := newReplay(o)
-	certificate, err := node.Reader.Certificate(asking, client.Freshness{})
+	shown, err := node.Reader.ProveConsistency(asking, 0, client.Freshness{})
 	if err != nil {
 		return r.finish(nodeFault(0, err))
 	}
-	r.certifiedBy(certificate.Tail)
+	end := shown.Verified.Index // A learner that is cut off may show only a part of its last block.
+	r.certifiedBy(shown.Certificate.Tail)
 	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
 		next := uint64(0)
-		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &certificate.Size, Attachments: !node.Thin, Unproved: true})) {
+		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &end, Attachments: !node.Thin, Unproved: true})) {
 			watchdog.Stop() // The replay's own time is not the node's.
 			if !yield(recordsOf(batch.Entries, batch.Outcomes), nodeFault(next, err)) {
 				giveUp(nil)

@@ -36,7 +36,7 @@ func (a *app) proveInclusionCommand() *cobra.Command {
 				return err
 			}
 			return a.print(p, func(w io.Writer) {
-				fmt.Fprintf(w, "Verified: entry %d of %d has leaf hash %v\n", index, p.Verified.Index, p.Leaf)
+				fmt.Fprintf(w, "Verified: entry %d of %d has leaf hash %v\n", index, p.Certificate.Size, p.Leaf)
 				writeProof(w, p.Proof, p.Certificate)
 			})
 		}
@@ -64,7 +64,7 @@ func (a *app) proveConsistencyCommand() *cobra.Command {
 				return withExit(exitUnhealthy, fmt.Errorf("the log's first %d entries have root %v, not %v", size, p.OldRoot, held))
 			}
 			return a.print(p, func(w io.Writer) {
-				fmt.Fprintf(w, "Verified: the first %d of %d entries have root %v\n", size, p.Verified.Index, p.OldRoot)
+				fmt.Fprintf(w, "Verified: the first %d of %d entries have root %v\n", size, p.Certificate.Size, p.OldRoot)
 				writeProof(w, p.Proof, p.Certificate)
 			})
 		}

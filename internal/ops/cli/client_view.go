@@ -175,7 +175,11 @@ func (v entryView) write(w io.Writer, c *verify.Certificate) {
 }
 
 func writeVerified(w io.Writer, v client.Verified) {
-	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, v.LogTime.Format(timeLayout))
+	logTime := v.LogTime.Format(timeLayout)
+	if v.LogTime.IsZero() {
+		logTime = "unknown"
+	}
+	fmt.Fprintf(w, "As of verified index %d, log time %s\n", v.Index, logTime)
 	if v.Unconfirmed != "" {
 		fmt.Fprintf(w, "Not proved: this is the word of %s alone\n", v.Unconfirmed)
 	}

@@ -430,3 +430,23 @@ func TestAProvedHistoryAtABlocksEndHasItsCertificatesTime(t *testing.T) {
 		c.Answer.Verified.LogTimeMs--
 	}
 }
+
+func TestALearnerThatIsNotCutOffHasNoExcuseForALaterCertificate(t *testing.T) {
+	f, last, planted := load(t).facts(), "", 0
+	for note, tail := range f.tails {
+		if tail.Size > f.tails[last].Size {
+			last = note
+		}
+	}
+	f.unattested = 0
+	for _, c := range f.reads {
+		if c.Node.Learner && !f.ofConfirmedState(c) && c.Answer.Certificate != "" && c.Answer.Verified.Index < f.tails[last].Size {
+			c.Answer.Certificate = last
+			planted++
+		}
+	}
+	var v Verdict
+	if f.fitsIndex(&v); planted == 0 || v.Violations != planted {
+		t.Errorf("it finds %d of %d", v.Violations, planted)
+	}
+}

@@ -2,12 +2,16 @@ package judge
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/check/spec"
 )
+
+// attestationOverdue is when a learner counts itself as cut off, after a block that is still not attested.
+const attestationOverdue = 500 * time.Millisecond
 
 // ofConfirmedState is true of the reads that are answered from the newest state on which two voters agree, which may end inside a block.
 // Before rules 4 there are none.
@@ -35,7 +39,9 @@ func (f *facts) fitsIndex(v *Verdict) {
 			// A proved history may have a later certificate only if its state ends inside a block.
 			covers := tail.Size > at.Index || tail.Size == at.Index && !c.Request.ProveResults
 			// A learner that is cut off there gives its log under the next certificate too, but only if it has none that fits.
-			lacks := c.Node.Learner && at.Index > f.unattested && !shown[certifiedAt{c.Node.Name, at.Index}]
+			// It must first have waited for that block's attestation.
+			waited := time.Unix(0, c.End).Sub(time.UnixMilli(tail.Time)) >= attestationOverdue
+			lacks := c.Node.Learner && waited && tail.Size > at.Index && at.Index > f.unattested && !shown[certifiedAt{c.Node.Name, at.Index}]
 			fits = fits && (exact || (f.ofConfirmedState(c) || lacks) && covers && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {

@@ -1,0 +1,8 @@
+# lectors-3: a learner that was cut off inside a block could not be audited
+
+- **Found by** a model tester of the fix for [ushers-2](ushers-2.md). e0dc65d7 does not have it.
+- **Showed** as exit 3 from `tally audit --node`. `tally prove` also printed the wrong size of the tree.
+- **Cause.** The audit read up to the certificate's size, whose end the learner holds back.
+- **Fix.** It reads up to the verified index, and `prove` prints the certificate's size.
+- **Test.** Only the tester's script, which now passes. The project has no test of it yet.
+- **Cost.** None.

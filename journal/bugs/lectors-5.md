@@ -1,0 +1,8 @@
+# lectors-5: behind a balancer, a tail kept its single calls on a learner that refused
+
+- **Found by** a model tester of the fix for [world-report84](world-report84.md).
+- **Showed** as exit 3 from `tally tail`, though its stream reached the healthy learner.
+- **Cause.** A tail dialled only its stream afresh, and asked for handovers over its old connection.
+- **Fix.** It moves both, and asks over the stream's connection after any passing failure.
+- **Test.** Only the tester's script, which now passes. The project has no test of it yet.
+- **Cost.** None more.
