@@ -74,7 +74,8 @@ var notaryBugs = []trial{
 	{breaks("R17", "sign with a key that the notary does not follow", core+"permit.go",
 		" && (!c.permit.unattended || c.guard.Vouched())", ""), test(core, "TestADiskThatNoNotaryVouchesFor")},
 	{breaks("R17", "start without the third voter", guard+"unattended_start.go",
-		"if !fresh || !word.HasNotary", "if !fresh {\nvouched++\ncontinue\n}\nif !word.HasNotary"), test(simulator, "TestAnUnattendedStartWaits")},
+		"may bool) {\n", "may bool) {\nfor _, seat := range g.peers() {\nif word, fresh := g.voter.Word(seat); fresh && !g.proven() {\n"+
+			"keys[g.voter.Seat()], keys[seat] = g.voter.Key(), word.Key\nreturn keys, true\n}\n}\n"), test(simulator, "TestAnUnattendedStartWaits")},
 	{breaks("R17", "start before the witnesses have had their time", guard+"unattended_start.go",
 		" || !g.over(g.muster.until)", ""), test(simulator, "TestALaterCertificateVetoes")},
 	{breaks("R17", "count the witnesses' time while the network is down", guard+"witness_wait.go",

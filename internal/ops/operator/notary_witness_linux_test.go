@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tally/internal/net/pki"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -132,6 +133,15 @@ func TestTheThirdNotaryVetoesBeforeAnUpgradeIsFinished(t *testing.T) {
 	mustHeedTheThirdNotary(t, c)
 }
 
+// forgetHandovers leaves a notary only its certificate to object with, as if the voters had stopped before it next asked them.
+func forgetHandovers(t *testing.T, notary *testcluster.Node) {
+	t.Helper()
+	notary.Kill()
+	testkit.Must(t, os.RemoveAll(filepath.Join(notary.DataDir, "handovers.json")))
+	notary.Start()
+	notary.AwaitReady()
+}
+
 func mustHeedTheThirdNotary(t *testing.T, c *testcluster.Cluster) {
 	old := c.Notaries[:2]
 	each(old, (*testcluster.Node).Kill)
@@ -141,6 +151,7 @@ func mustHeedTheThirdNotary(t *testing.T, c *testcluster.Cluster) {
 	c.MustRun("status", "--wait")
 	mustSave(t, c, "pay Alice")
 	each(c.Voters, (*testcluster.Node).Kill)
+	forgetHandovers(t, c.Notaries[2])
 	restore()
 	each(slices.Concat(old, c.Voters), start)
 	forget(t, c)
@@ -217,6 +228,7 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 			c.MustRun("status", "--wait")
 			mustSave(t, c, "pay Alice")
 			each(c.Voters, (*testcluster.Node).Kill)
+			forgetHandovers(t, c.Notaries[2])
 			for _, back := range goBack {
 				back()
 			}
