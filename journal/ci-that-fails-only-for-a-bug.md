@@ -37,3 +37,4 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | 7b115527 | Failed in about 23 minutes, on a quieter host | `TestLearnersThatIgnoreSignaturesFailALie` alone: since a node has one index, its planted fault no longer showed a forged certificate ([changed tests](second-bug-round.md#fault-tests-that-changed)). The tests that had run out of time passed |
 | 8cfc4887 | Failed | `TestADiskIsKeptWhileItsNodeDoesNotSeeTheArchive`, which is new, moved the archive under running voters. By reading, a write that was under way made its folder again on the bare mount point, and `release` then kept that disk, as it should. The test now stops the voters for the move, with the same assertions, and passed 40 of 40 runs. |
 | 48a8dd1d | Passed in 1,254 s, and landed | |
+| 0291d155 | Failed in 1,585 s, at a load of up to 310 | Three findings of the linter. A test of the client panicked, since a fix had given `headway.judge` a network call; that call has moved out. A planted bug no longer fitted its source. No test ran out of time |

@@ -28,12 +28,15 @@ func Node(ctx context.Context, node Live, o Options) (Report, error) {
 	defer watchdog.Stop()
 
 	r := newReplay(o)
-	shown, err := node.Reader.ProveConsistency(asking, 0, client.Freshness{})
+	certificate, err := node.Reader.Certificate(asking, client.Freshness{})
 	if err != nil {
 		return r.finish(nodeFault(0, err))
 	}
-	end := shown.Verified.Index // A learner that is cut off may show only a part of its last block.
-	r.certifiedBy(shown.Certificate.Tail)
+	r.certifiedBy(certificate.Tail)
+	end := certificate.Size
+	if shown, err := node.Reader.ProveConsistency(asking, 0, client.Freshness{}); err == nil {
+		end = min(end, shown.Verified.Index) // A learner that is cut off may show only a part of its last block.
+	}
 	return r.finish(r.run(ctx, func(yield func([]record, error) bool) {
 		next := uint64(0)
 		for batch, err := range pipeline.Ahead(ctx, node.Reader.Tail(asking, client.TailQuery{Until: &end, Attachments: !node.Thin, Unproved: true})) {
