@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tally/ledger"
+	"tally/machine"
 )
 
 func TestOnlyAnEqualPaymentUnderAnotherSpellingStopsAPost(t *testing.T) {
@@ -43,9 +44,17 @@ func TestAWaiverOfAHoldDoesNotCoverItsLaterPost(t *testing.T) {
 func TestALateLineOfVersion4HidesNoPaymentAfterTheUpgrade(t *testing.T) {
 	t.Parallel()
 	for _, files := range [][3]string{{"1,999,30 1,2,1", "1,999,30", " 1,4,7"}, {"1,999,30,JAN", "1,999,30,FEB", ""}} {
-		w := newWorld(t, 4)
+		w := emptyWorld(t)
+		w.ledger = ledger.New("bank") // An issuer's histories are read in any case.
+		open := func(c ledger.Open) {
+			w.ledger.Execute(&machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}, "bank", c.Encode())
+			w.log = append(w.log, nil)
+		}
+		w.begin(4, nil)
+		open(ledger.Open{Account: 1, Owner: user, Issuing: true})
+		open(ledger.Open{Account: 2, Count: 5})
 		w.want(w.job("january", files[0]), "1 refused")
-		w.must(ledger.Open{Account: 999})
+		open(ledger.Open{Account: 999})
 		w.want(repeats("january", w.job("february", files[1])), "ok")
 		_, _ = followAdvice(t, w.job("january", files[0])).Run(t.Context())
 		w.begin(newest, nil)
