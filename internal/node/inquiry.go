@@ -54,8 +54,7 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 				calls.Go(func() { n.askAboutNotaries(ctx, seat.Address) })
 			}
 			if address := notaries[seat.Identity]; address != "" {
-				calls.Go(func() { n.askPeersNotary(ctx, address) })
-				calls.Go(func() { n.hearOut(ctx, n.askNotaryAsStranger, address, notices) })
+				calls.Go(func() { n.hearOut(ctx, n.askPeersNotary, address, notices) })
 			}
 		}
 		return false
@@ -120,17 +119,22 @@ func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (ve
 
 // askAsStranger gets an older one, also where this voter has been revoked, or a CA has changed, without its knowledge.
 func (n *node) askAsStranger(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
+	return enrol.AskHistory(ctx, n.dialListening(alive), address, n.replica.Trust().History())
+}
+
+// dialListening makes connections that call alive whenever they bring something.
+func (n *node) dialListening(alive func()) transport.DialFunc {
 	dial := n.Dial
 	if dial == nil {
 		dial = tcp.Dialer().DialContext
 	}
-	return enrol.AskHistory(ctx, func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
 		return heardConn{conn, alive}, nil
-	}, address, n.replica.Trust().History())
+	}
 }
 
 // heardConn reports each read that brings something. A connection alone shows no life, since a kernel accepts for a frozen process.

@@ -44,7 +44,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	if err := n.recallTrust(); err != nil {
 		return err
 	}
-	if err := n.showMemberships(); err != nil {
+	if err := n.showMemberships(records); err != nil {
 		return err
 	}
 	server := &remote.Server{Registry: records}
@@ -74,8 +74,9 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 }
 
 // showMemberships makes the notary a witness also to voters whose credentials it refuses.
-func (n *node) showMemberships() error {
+func (n *node) showMemberships(records *registry.Registry) error {
 	memberships, err := enrol.RecallMemberships(filepath.Join(n.Settings.Data, "handovers.json"), n.Genesis)
+	memberships.Certified = func() []byte { return certified(records.Glance(n.Genesis.ID()).Certified) }
 	n.Keeper.Proved = func(history *verify.History) {
 		if err := memberships.Keep(history); err != nil {
 			n.Logger.Warn("the newest memberships are kept only until this notary restarts", "cause", err)

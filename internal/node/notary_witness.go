@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http/httptrace"
+	"sync"
 	"time"
 
 	"tally/internal/api/admin"
@@ -29,16 +30,17 @@ func (n *node) greetNotary(ctx context.Context, address string) (remote.Status, 
 	return client.Status(), err
 }
 
-// askPeersNotary ignores a failure, since the question is repeated for as long as the log stands.
-func (n *node) askPeersNotary(ctx context.Context, address string) {
-	if status, err := n.greetNotary(ctx, address); err == nil {
-		n.register.HearNotary(status.Certified)
-	}
-}
-
-// askNotaryAsStranger needs no credential, since this voter may have been revoked without its knowledge.
-func (n *node) askNotaryAsStranger(ctx context.Context, address string, _ func()) (verify.Certificate, *verify.History, error) {
-	certificate, history, err := enrol.AskMemberships(ctx, n.Dial, address, n.replica.Trust().History())
+// askPeersNotary asks for its certificate, and with no credential for that and its handovers, since this voter may have been revoked without its knowledge.
+func (n *node) askPeersNotary(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
+	var greeting sync.WaitGroup
+	defer greeting.Wait()
+	greeting.Go(func() {
+		if status, err := n.greetNotary(ctx, address); err == nil {
+			n.register.HearNotary(status.Certified)
+			n.showRegister()
+		}
+	})
+	certificate, history, err := enrol.AskMemberships(ctx, n.dialListening(alive), address, n.replica.Trust().History())
 	if err == nil {
 		n.register.Depose("", admin.Testimony(certificate, history, 0))
 	}

@@ -1,6 +1,7 @@
 # K6: a voter that started before its volume was mounted was readmitted as wiped
 
 Partly fixed: not if it cannot write beside its credential, has not yet run this build on that volume, or has settings that name another, empty folder. The last is also how a disk is replaced.
+Nor is a wrong `--data` refused once the folder in the settings is gone, since the note of the last one lies there (marshals-2).
 
 **Found by** a model, in an earlier review of the project's known issues.
 

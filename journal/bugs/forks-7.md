@@ -14,3 +14,4 @@
 
 **What is left** is inventory-9 and 51: copies of all three that reach their notaries start unattended and certify, so the originals really are out of date.
 A record could refuse a new host without an operator's word. But a container with no host id is a new host after each reboot, so a plain power cut would then need an operator. That was not written.
+A copy on its voter's own host is proven by the mark, and moves the record at once (marshals-3). To bind the mark to its folder was not tried.

@@ -21,6 +21,9 @@ const mostShown = 16
 // Memberships are the handovers that a node with no log has learned. It shows them to anybody, as other nodes do, since they prove themselves.
 // Retired voters that come back on old disks may have no credential that it takes. It is safe for concurrent use.
 type Memberships struct {
+	// Certified gives the newest certificate to show with them, encoded. Set it before Serve.
+	Certified func() []byte
+
 	path    string
 	saving  sync.Mutex
 	history atomic.Pointer[verify.History]
@@ -54,24 +57,28 @@ func (m *Memberships) Keep(history *verify.History) error {
 func (m *Memberships) Serve(conn net.Conn) {
 	var request Request
 	raw, err := frame.Read(conn, nil, MaxRequest)
-	if err != nil || json.Unmarshal(raw, &request) != nil || !request.Memberships {
+	if err != nil || json.Unmarshal(raw, &request) != nil || !request.Memberships || request.Cluster != m.history.Load().Cluster() {
 		return
 	}
 	later := slices.DeleteFunc(m.history.Load().Handovers(), func(h verify.Handover) bool { return uint64(h.Membership.Epoch) <= request.KnownEpoch })
-	raw, _ = json.Marshal(Response{Handovers: later[:min(len(later), mostShown)]}) // It holds only plain values.
-	_ = frame.Write(conn, raw)                                                     // The caller asks again.
+	raw, _ = json.Marshal(Response{Handovers: later[:min(len(later), mostShown)], Certificate: m.Certified()}) // It holds only plain values.
+	_ = frame.Write(conn, raw)                                                                                 // The caller asks again.
 }
 
-// AskMemberships has a notary prove some memberships after the known ones, and returns the certificate of the last handover.
+// AskMemberships has a notary prove some memberships after the known ones, and returns its newest certificate if they prove that, or else the last handover's.
 func AskMemberships(ctx context.Context, dial transport.DialFunc, address string, known *verify.History) (verify.Certificate, *verify.History, error) {
 	var answer struct {
-		Handovers json.RawMessage `json:"handovers"`
+		Handovers   json.RawMessage `json:"handovers"`
+		Certificate []byte          `json:"certificate"`
 	}
 	request := Request{Cluster: known.Genesis().ID(), KnownEpoch: uint64(known.Membership().Epoch), Memberships: true}
 	if err := exchange(ctx, dial, address, request, json.Unmarshal, &answer); err != nil {
 		return verify.Certificate{}, nil, err
 	}
 	history, err := followHandovers(ctx, known, answer.Handovers)
+	if c, unread := verify.ParseCertificate(answer.Certificate); err == nil && unread == nil && c.Epoch == history.Membership().Epoch && history.CheckSignatures(c) == nil {
+		return c, history, nil
+	}
 	if err != nil || history.Membership().Epoch == known.Membership().Epoch {
 		return verify.Certificate{}, nil, fmt.Errorf("%s proves no later membership", address)
 	}

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 // awaitNotaryProblem waits until a voter says why its notary is of no use.
@@ -250,6 +253,21 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 
 func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
 	t.Parallel()
+	mustStopTwoRevokedVoters(t, func(_ *testcluster.Cluster, sound *testcluster.Node) { sound.Start() })
+}
+
+func TestTwoRevokedVotersHearOutANotaryThatIsSlowToAnswer(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	mustStopTwoRevokedVoters(t, func(c *testcluster.Cluster, sound *testcluster.Node) {
+		behind := c.PlanVoter("behind").Address
+		sound.Start("--listen", behind)
+		slowWayAt(t, sound.Address, behind, 0)
+		sound.Address = behind
+	})
+}
+
+func mustStopTwoRevokedVoters(t *testing.T, startSound func(*testcluster.Cluster, *testcluster.Node)) {
 	c := startNotarized(t, testcluster.Options{})
 	old, two, sound := c.Notaries[:2], c.Voters[:2], c.Notaries[2]
 	each(old, (*testcluster.Node).Kill)
@@ -275,12 +293,32 @@ func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
 	for _, back := range goBack {
 		back()
 	}
-	sound.Start()
+	startSound(c, sound)
+	sound.AwaitReady()
+	returned := time.Now().UnixMilli()
 	each(slices.Concat(old, two), start)
 	c.Await(func() error {
 		if logs := two[0].Log() + two[1].Log(); !strings.Contains(logs, "has gone back to a snapshot") && !strings.Contains(logs, "retired") {
 			return errors.New("both pass for current")
 		}
 		return nil
+	})
+	if newest, err := verify.ParseCertificate(old[0].Status().GetNotary().GetCertificate()); err != nil || newest.Time > returned {
+		t.Errorf("they have certified a second history meanwhile: %v", err)
+	}
+}
+
+func TestANotaryShowsItsCertificateToAVoterWithNoCredential(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	receipt := mustSave(t, c, "pay Alice")
+	first, err := verify.NewHistory(c.Genesis)
+	testkit.Must(t, err)
+	c.Await(func() error {
+		shown, _, err := enrol.AskMemberships(c.Context(), nil, c.Notaries[0].Address, first)
+		if err == nil && shown.Size <= receipt.Index {
+			return errors.New("it shows no certificate of the payment")
+		}
+		return err
 	})
 }
