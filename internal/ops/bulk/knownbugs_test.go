@@ -5,6 +5,7 @@ package bulk
 import (
 	"bytes"
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,6 +70,26 @@ func TestASenderThatIsKilledAsItTakesOverLeavesTheBatchOpen(t *testing.T) {
 		open := logtest.Must(w.job("may", long).listBatches(t.Context(), ledger.OpenBatchesQuery(0)))
 		if paid := len(w.paid[2]); len(open) == 0 && paid < 100 {
 			knownbugs.Show(t, "%d of 100 lines are paid, and no batch is listed after a sender ended with %v", paid, ended)
+		}
+	})
+}
+
+// outpaced has the owner make more payments during each query than the ledger keeps notes of.
+type outpaced struct{ *world }
+
+func (o outpaced) Query(ctx context.Context, query []byte, fresh client.Freshness) (client.Answer, error) {
+	defer o.flood(300)
+	time.Sleep(time.Second)
+	return o.world.Query(ctx, query, fresh)
+}
+
+func TestARunOutlastsNotesThatAreForgottenWhileItCompares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, newest)
+		w.begin(newest, map[string]uint64{"payments": 128})
+		w.must(pay(1, 2, 100))
+		if s, err := through(outpaced{w}, w.job("may", strings.Repeat("2,3,1 ", 100))).Run(t.Context()); err != nil {
+			knownbugs.Show(t, "it stops after %d lines: %v", s.Booked, err)
 		}
 	})
 }
