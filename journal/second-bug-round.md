@@ -26,8 +26,39 @@ Each had written none of the code, and had up to half an hour on a very busy hos
 
 So every group of fixes brought new bugs, which its own tests had not shown.
 
-No tester has tried these fixes on real processes: strain-2, refused-1, 2, 4, 5 and 6, drills-8, 9 and 10, electors-4, remitters-2, inventory-10, tellers-8, ci-2, tremors-1, heralds-1, herds-7, wardens-3, world-2,
-those of factors' finds, ushers-3 and 4, and beadles-2.
+## Testers of 48a8dd1d, and of the fixes after it
+
+| tester | part | finds | the worst |
+|---|---|---|---|
+| jurors | The core, and [a record against the promises](promises-at-48a8dd1d.md) | 6 | A tail's index went back (jurors-3) |
+| drovers | Clients and connectors | 7 | A successor books an id that was called expired (drovers-2, open) |
+| reeves | The operator's tools, and 14 earlier fixes, which held | 4 | A restore to a wrong folder deleted other data (reeves-2) |
+| bailiffs | Fixes to starts and resumes | 7 | A fork, once the returning voters were revoked (bailiffs-6) |
+| tylers | Fixes to changes of key and notary | 4 | A fork that the fix of forks-13 brought (tylers-1, narrowed) |
+| locksmiths | [Listed keys](listed-keys.md) | 9 | A fork that signed reports brought (locksmiths-4) |
+| executors | Fixes to successors and the archive | 5 | A successor dropped a signed payment (executors-1) |
+| paymasters | Fixes to payment files | 8 | Three ways to pay twice, and three to pay wrongly or not at all |
+| lectors | Fixes to reads and stops | 5 | A lying learner passed an old prefix as fresh (lectors-1) |
+| marshals | The mends of bailiffs' and tylers' finds, and copies of disks | 5 | Two more ways to the fork of bailiffs-6 |
+
+No new tester has tried these fixes on real processes: those of marshals-4 and 5, locksmiths-1 to 7 and 9, executors-1 to 4, paymasters-1 to 8, lectors-1, 2, 3 and 5, and bailiffs-4.
+Nor has one tried the older fixes of refused-1, 2, 4, 5 and 6, inventory-10, ci-2, tremors-1, heralds-1, herds-7, wardens-3, world-2, and ushers-3 and 4.
+
+The tests of these were not seen to fail without their fixes: the first port of listed keys, tylers-2 to 4, forks-7, 15 and 16, K6, bailiffs-1, 2, 3, 5 and 6, and drovers-7.
+
+## The scripts of the known bugs
+
+All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now waives nothing, so their loaders ran as copies that give the waiver which the refusal names.
+
+| scripts | outcome |
+|---|---|
+| answers-2, guards-4, guards-6, tellers-10, world-report85 | They show their bugs, which are open |
+| strain-5 | The host was too busy to set it up. It was right on a quieter one |
+| forks-12, tellers-8 | They could not be set up, since fixes changed their steps. The first is right as its variant `both`, and the second as a copy that takes a short history for proof of pruning |
+| forks-5 | It cannot be set up here or at 48a8dd1d, since its payment gets no receipt |
+| world-2 | It needs systemd |
+
+world-report88 counts as right because the error now names its cause. Such a bucket still cannot be used.
 
 ## What the fixes cost
 
@@ -57,4 +88,30 @@ The testers above read the changed tests of their groups. These are the ones tha
 | `TestLearnersThatIgnoreSignaturesFailALie` | A balance now comes with the certificate of the attested state, so learners that ignore signatures show no forged one. The test plants the earlier choice of certificate too | Its assertion is unchanged. Not reviewed |
 | The checker's judge | Stricter on P3, and a little looser on the certificate of a proved history | Kept |
 
-Nobody has reviewed the later mends of tests: a8576cb0, and 8981556c, which also leaves the learners' reads out of one test's old record. Nor has anybody reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` by name: one case demanded [inventory-5](bugs/inventory-5.md), and now gives a total.
+A later reviewer found a8576cb0 and 8981556c stricter, and the test of a lie as strict, though it accepts almost any violation. 48a8dd1d is slightly looser, since no running voter loses its archive any more.
+Nobody has reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart` by name: one case demanded [inventory-5](bugs/inventory-5.md), and now gives a total.
+
+### From 48a8dd1d to cabdaf9e
+
+A reviewer that had written none of them read these. Since then K22 and wardrobes-6 are known issues again, with their old expected failures, and the promises say when a voter counts as having a notary. The rest stands.
+
+| test | change | verdict |
+|---|---|---|
+| The simulator's `mayTakeImage` | After a fork at seed 1298, it takes no snapshot of a voter that has been given its first notary and has no listed key under it yet. | The fault model was narrowed to pass, which the rule forbids. The fork is real, but outside the promise ("had none then"), and the command waits until that key is listed. The promises should say when a voter counts as having a notary, and a fixed case should keep the fork. |
+| The simulator's `settled` | After three seeds failed, a fit voter's key counts as whole again after a return to a snapshot. | Milder, since the operator resumes in more runs. It mends the simulator's own account, adds no step and weakens no check for forks. No hidden bug was found. It now takes the word of the notary's rules, which are under test. |
+| The simulator's `needsOperator`, `TestADeadNotaryStopsOnlyItsVoter`, and the checker's and the lab's operators | The operators resume in fewer cases. The test empties a notary beside one reboot, and not beside a power cut. | Stricter than at 48a8dd1d, but still milder than at e0dc65d7. They pass over a real bug, sheriffs-2, which is listed. Its script now shows only the reset notary, and no longer the lost disk. `harmed` never resets, so an old loss can excuse a later wait. |
+| `TestARevocationThatWasNeverLoggedOutlivesANodesFiles` (K22) | The admin runs `status` and `credentials refresh` until the revocation is logged. | A new step, which the rule forbids, and **it hides a real bug**. Until somebody with the list calls, the revoked user gets back in. K22 has left the known issues. It should return, with the old expected failure. |
+| `TestARotationRevokesAKeyThatACopyOfTheRootHasMade` | It demanded that the true holder still works after the rotation. Now the operator issues her a new credential first. | A new step, which the rule forbids, and it covers a loss of behaviour. A key from a copy of the root can now replace hers, and the rotation then succeeds while she is locked out. The security notes admit that a thief of the root can do so, but the advice for a stolen root says only to revoke strangers, and not to issue her again. |
+| `TestANameThatOneCopyOfTheFolderHasReservedIsRefusedToAnother` | Deleted with the reservations, and not declared. | Under rules 5 other tests show that only one key works. No test was found for two copies that issue at once before the upgrade is finished, so wardens-6 may be back there. Its entry still names this test. |
+| `TestAnOlderCAFileLetsNobodyBackInEvenAfterARestart`, `TestCredentialTroubleRaisesAlarms` and, undeclared, `TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped` | They run only under earlier rules. | Milder, and no bug was found. A new test covers the refusal under rules 5, but no Go test raises `ca_files_differ` there. |
+| `TestAClockDaysAheadOfTheVotersRevokesNothingInTheFolder` | Deleted with the check that it tested. | Replaced for rules 5 only. Earlier releases take the name's next certificate for revoked, as badges-4 says, and `revoke` no longer guards against that. |
+| `TestNoLearnerInventsChangesOrRepeatsAnothersReport` | It tries signed forgeries only while the log moves. | Milder, but nothing is hidden. The rest is wardens-7, which is listed and has an expected failure. |
+| Two assertions of R16 | No call has to move the record any more. | Milder than forks-7 needs. They could still demand it of each sync that begins once a quorum relies on the disk. No bug was found. |
+| `wardrobes-6.py` | Deleted though it does not pass. A test of the message replaces it. | Milder, since the script also demanded that the successor starts. `resume` still refuses until the seal is moved. The bug's entry says so, and the known issues do not. |
+| The checker's `fitsIndex` | A learner may give a later certificate if that is 500 ms old, and it has shown none that fits. | Loosened to fit new behaviour, which the API's documentation states. It does not check that the learner was cut off. |
+| The two tests of a rejoin after a pack is given up | Without notaries the operator adds `--never-restored`. The voter's test runs only with notaries. | A new step, and a dropped case. The step is the recorded cost of fixing inventory-31, and hides no bug. The voter's case without notaries should return. |
+| `TestAnAccountThatItsCommaHasSplitIsNeverPaid` and `TestOneOwnersSpentReferencesLeaveRoomForAnothers` | The first opens the joined account. The second's last step expects `full`. | Both are milder on purpose. A split row is still paid if the joined account does not exist, and an owner at its bound books no new reference. |
+
+As strict, by reading alone: the simulator's `changeNotary` (a new fault, whose exception matches the product's), `TestALostNotaryAndAnotherVotersPowerCut`, the tests of an empty mount with `K6.py`, `inventory-9.py`, the tests of notaries' vetoes, the reworded planted bugs, `TestBoundsAreLoggedAndHeldTo`, the replacements for operator-17, rotation-2 and rotation-3, inventory-31's test, the changes in retention, alarms, oldcluster, successor and backup, the clerk, and the other changes in bulk and the ledger.
+
+Not read: the failing seeds' traces, `resumeWithNotary`, most scripts that were deleted as passing, the Go tests that replace `guards-5.py`, `sextons-6.py` and `wardrobes-6.py`, the payment scripts, `client_bulk_test.go`, `comma_test.go`, and the changed tests of the client, the API, the transport and most of the mesh.
