@@ -96,7 +96,7 @@ The last column names bugs outside the record. Bold ones are this tester's finds
 | D65 | not shown: needs a liar, a fork or a wrong state |  |
 | D66 | held: 42 cases of "progress" | beadles-1 |
 | D67 | held: 70,505 cases of "ledger balance" |  |
-| D68 | see the lossy runs in README.md |  |
+| D68 | no check of its own; one run had lossy links |  |
 | D69 | not shown: needs hundreds of learners, or full load on a calm host |  |
 | D70 | not shown: needs hundreds of learners, or full load on a calm host |  |
 | D71 | not shown: needs a liar, a fork or a wrong state | inventory-31 |

@@ -55,7 +55,7 @@ All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now wai
 | answers-2, guards-4, guards-6, tellers-10, world-report85 | They show their bugs, which are open |
 | strain-5 | The host was too busy to set it up. It was right on a quieter one |
 | forks-12, tellers-8 | They could not be set up, since fixes changed their steps. The first is right as its variant `both`, and the second as a copy that takes a short history for proof of pruning |
-| forks-5 | It cannot be set up here or at 48a8dd1d, since its payment gets no receipt |
+| forks-5 | It could not be set up, since a key's first command now waits until the log lists that key. A copy whose payer has used her key before is right, and shows the bug on e0dc65d7 |
 | world-2 | It needs systemd |
 
 world-report88 counts as right because the error now names its cause. Such a bucket still cannot be used.

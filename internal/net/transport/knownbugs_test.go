@@ -24,7 +24,7 @@ func TestATailOverHTTP1ThatAProxyHasForgottenMakesRoom(t *testing.T) {
 				_, _ = io.WriteString(w, "heartbeat")
 			}
 		})
-		listener := &handoff{conns: make(chan net.Conn), done: t.Context().Done(), addr: new(net.TCPAddr)}
+		listener := &handoff{shut: func() {}, conns: make(chan net.Conn), done: t.Context().Done(), addr: new(net.TCPAddr)}
 		go func() { _ = server.Serve(listener) }()
 		near, proxy := net.Pipe()
 		defer func() { _ = proxy.Close() }()
