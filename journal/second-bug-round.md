@@ -93,7 +93,7 @@ Nobody has reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidIn
 
 ### From 48a8dd1d to cabdaf9e
 
-A reviewer that had written none of them read these. Since then K22 and wardrobes-6 are known issues again, with their old expected failures, and the promises say when a voter counts as having a notary. The rest stands.
+A reviewer that had written none of them read these. Since then K22 and wardrobes-6 are known issues again, with their old expected failures, and the snapshot under a first notary and the split row are listed too. The rest stands.
 
 | test | change | verdict |
 |---|---|---|
