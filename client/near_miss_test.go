@@ -160,7 +160,6 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 			return shown, err
 		},
 	} {
-		ctx = b.Context()                                  // Each kind of answer has its own patience.
 		var captured, served atomic.Pointer[proto.Message] // A request that the reader has given up may still be answered.
 		keep := func(to *atomic.Pointer[proto.Message], m proto.Message) { to.Store(new(proto.Clone(m))) }
 		var truth any

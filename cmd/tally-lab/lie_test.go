@@ -28,7 +28,7 @@ func TestLearnersThatIgnoreSignaturesFailALie(t *testing.T) {
 	replace[gate] = write(t, "exposed.go", strings.Replace(string(logtest.Must(os.ReadFile(gate))), "r.Replica.ViewBetween(c.Size, c.Size)", "r.newest", 1))
 	overlay := write(t, "overlay.json", string(logtest.Must(json.Marshal(map[string]any{"Replace": replace}))))
 	report := reportOf(t, 1, "run", write(t, "scenario.json", lyingRelays), "--dir", t.TempDir(), "--tally", build(t, "-overlay", overlay))
-	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise != "catch_up" && v.Promise != "recovery" }) {
+	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise == record.NeverWrong }) {
 		t.Errorf("no false answer was found: %v", report.Violations)
 	}
 }

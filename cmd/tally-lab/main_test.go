@@ -128,11 +128,14 @@ func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
 	honest := string(logtest.Must(os.ReadFile(source)))
 	planted := strings.Replace(honest, "Sync() error {", "Sync() error {\n\treturn nil", 1)
 	overlay := write(t, "overlay.json", fmt.Sprintf(`{"Replace": {%q: %q}}`, source, write(t, "file.go", planted)))
-	file := write(t, "scenario.json", `{"duration": "2s", "patience": "4s", "load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 3},
+	binary := build(t, "-overlay", overlay)
+	for _, kind := range []string{`{`, `{"no_notaries": true, `} {
+		file := write(t, "scenario.json", kind+`"duration": "2s", "patience": "4s", "load": {"rate": [{"at": "0s", "per_second": 200}], "clients": 3},
 		"events": [{"at": "2s", "do": "power_cut", "target": "voters"}]}`)
-	report := reportOf(t, 1, "run", file, "--dir", t.TempDir(), "--tally", build(t, "-overlay", overlay))
-	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise == record.Saved }) {
-		t.Errorf("no receipted command was found lost: %v", report.Violations)
+		report := reportOf(t, 1, "run", file, "--dir", t.TempDir(), "--tally", binary)
+		if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise == record.Saved }) {
+			t.Errorf("%s}: no receipted command was found lost: %v", kind, report.Violations)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	exitUsage       = 2 // the command line is wrong
 	exitUnavailable = 3 // no node could serve it in time; it is safe to try again
 	exitRefused     = 4 // the state machine refused the command, or the thing asked for does not exist
-	exitUnknown     = 5 // the command may or may not be in the log: look it up by its id
+	exitUnknown     = 5 // the command may or may not be in the log: send it again under its id
 	exitUnhealthy   = 6 // a check found a problem: an alarm, a node not ready, data that does not verify
 )
 
@@ -152,8 +152,8 @@ func (a *app) rootCommand() *cobra.Command {
 		Long: `Tally is a replicated command log. Three voters order commands, and learners copy and verify the log.
 
 Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
-4 refused or not found, 5 outcome unknown (look the id up), 6 a check found a problem, 7 not proved,
-8 saved, but the output could not be written.`,
+4 refused or not found, 5 outcome unknown (run it again with the same --id), 6 a check found a problem,
+7 not proved, 8 saved, but the output could not be written.`,
 		Example:       "  tally dev\n  tally status",
 		Version:       version.String(),
 		SilenceErrors: true,

@@ -3,30 +3,40 @@ package testcluster
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tally/client"
 )
 
+// The client's documented reasons to answer ErrFull: so many commands or bytes wait, or its queue is so old.
+const (
+	clientHolds      = 16384
+	clientHoldsBytes = 64 << 20
+	clientQueueAge   = 100 * time.Millisecond
+)
+
 // Fill saves that many opaque commands, each with an attachment of a size.
+// It sends them in bursts that a client must hold. Any error fails the test, except the ErrFull of an old queue.
 func (c *Cluster) Fill(count, attachment int) {
 	c.t.Helper()
 	user, err := client.New(c.ClientConfig("admin"))
 	c.must(err)
 	defer user.Close()
 	ctx, memo, outcomes := c.Context(), make([]byte, attachment), make(chan error, count)
-	waiting := 0
-	for sent := 0; sent < count; {
-		command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}
-		err := user.SubmitAsync(ctx, command, func(_ client.Receipt, err error) { outcomes <- err })
-		if errors.Is(err, client.ErrFull) && waiting > 0 { // The client holds only so many at once.
-			err, waiting = <-outcomes, waiting-1
-		} else {
-			sent, waiting = sent+1, waiting+1
+	for count > 0 {
+		sent, began := 0, time.Now()
+		for ; sent < min(count, clientHolds, clientHoldsBytes/(attachment+1024)); sent++ {
+			command := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("filler"), Attachment: memo}
+			err := user.SubmitAsync(ctx, command, func(_ client.Receipt, err error) { outcomes <- err })
+			if errors.Is(err, client.ErrFull) && sent > 0 && time.Since(began) > clientQueueAge {
+				break
+			}
+			c.must(err)
 		}
-		c.must(err)
-	}
-	for range waiting {
-		c.must(<-outcomes)
+		for range sent {
+			c.must(<-outcomes)
+		}
+		count -= sent
 	}
 }
 
