@@ -17,6 +17,7 @@ func (n *node) recallTrust() error {
 	}
 	n.Keeper.RecallVoters(notes...)
 	err := n.Credentials.KeepIn(n.Settings.Data)
+	n.Keeper.RecallUnlogged()
 	if errors.Is(err, pki.ErrKeptDamaged) {
 		// The log and ca.pem still hold what it said, unless ca.pem has gone back as well.
 		n.Logger.Error("the kept revocations are lost", "error", err)

@@ -25,7 +25,7 @@ func (n *node) watch(ctx context.Context) error {
 		n.checkReferences()
 		select {
 		case <-ctx.Done():
-			return n.Credentials.Keep()
+			return n.Keeper.Keep()
 		case <-n.store.Failed():
 			return n.store.Err()
 		case <-ticker.C:
@@ -37,7 +37,7 @@ func (n *node) watch(ctx context.Context) error {
 func (n *node) checkEdge(refusals refusalLog) {
 	refusals.look(n.budget, n.Logger)
 	status := n.Credentials.Status()
-	status.Problem = errors.Join(status.Problem, n.Credentials.Keep())
+	status.Problem = errors.Join(status.Problem, n.Keeper.Keep())
 	checkCredential(n.alarms, n.name, status, time.Now())
 }
 

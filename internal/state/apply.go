@@ -41,6 +41,7 @@ type Applier struct {
 
 	byOwner    bool // the machine sees owners, not credentials
 	submitters submitters
+	vouched    vouched // by the last entry that a voter wrote, so no checkpoint need hold it
 
 	facts  *Facts
 	time   int64
@@ -54,7 +55,6 @@ type Applier struct {
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
 	a := &Applier{machine: m, Watch: func(string, int64) func() { return func() {} }}
-	a.submitters.known = map[string]*submitter{}
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)
@@ -101,6 +101,9 @@ func (a *Applier) Restore(index uint64, facts *Facts, time int64, load func(mach
 func (a *Applier) Apply(index uint64, e verify.Entry) (outcome []byte, err error) {
 	defer Rescue(index, &err)
 	a.step = machine.Step{Index: index, Time: a.time, Lines: a.step.Lines[:0]}
+	if !e.Kind.FromClient() {
+		a.vouched = nil
+	}
 	var result []byte
 	switch e.Kind {
 	case verify.KindCommand:
@@ -141,7 +144,7 @@ func Rescue(index uint64, err *error) {
 }
 
 func (a *Applier) execute(e verify.Entry) (result []byte) {
-	if a.submitters.denies(a.facts, e.Submitter) {
+	if a.denies(e) {
 		return denialOf(a.machine)
 	}
 	submitter := e.Submitter
@@ -183,7 +186,7 @@ func (a *Applier) amend(command []byte) (result []byte, err error) {
 	case refusal != nil:
 		return []byte{invalid}, nil
 	}
-	a.time = max(a.time, time)
+	a.time, a.vouched = max(a.time, time), before.vouchedBy(amendment.Changes)
 	a.step.Time = a.time
 	if a.facts != before && (a.facts.Changed(verify.FactRules) > index || a.facts.Changed(verify.FactBounds) > index) {
 		if err := a.admit(index, a.facts); err != nil {

@@ -128,7 +128,7 @@ func (f *Facts) Amend(index uint64, changes []verify.Change) (_ *Facts, time int
 		row := verify.Fact{Type: c.Type, Key: c.Key, Index: index + 1, Value: c.Value}
 		if c.Type == verify.FactTime {
 			time = max(time, int64(row.Number()))
-		} else {
+		} else if !f.isVoucher(c) {
 			rows = append(rows, row)
 		}
 	}
@@ -165,10 +165,12 @@ func (f *Facts) check(c verify.Change) error {
 		allowed = c.Key == "" && len(c.Value) == 8
 	case verify.FactBounds:
 		allowed = allowed && (len(c.Value) == 0 || len(c.Value) == 8)
+	case verify.FactVoucher:
+		allowed = allowed && (!f.Listing() || len(c.Value)%len(verify.ID{}) == 0)
 	default:
 	}
 	switch {
-	case c.Type != verify.FactTime && c.Replaces != old.Index:
+	case c.Type != verify.FactTime && !f.isVoucher(c) && c.Replaces != old.Index:
 		return fmt.Errorf("%w: %v %q", ErrConflict, c.Type, c.Key)
 	case !allowed:
 		return fmt.Errorf("%w: %v %.64q", ErrInvalid, c.Type, c.Key)

@@ -18,14 +18,6 @@ func BeginListing() verify.Change {
 	return verify.Change{Type: verify.FactListing, Value: verify.Number(1)}
 }
 
-// hasKey reads no more of a holder's row than the rules depend on.
-func (f *Facts) hasKey(name string) bool {
-	var holder struct {
-		Keys []struct{} `json:"keys"`
-	}
-	return json.Unmarshal(f.Get(verify.FactHolder, name).Value, &holder) == nil && len(holder.Keys) > 0
-}
-
 // submitters remembers which names have a key, so that a command costs no reading of a row.
 type submitters struct {
 	facts   *Facts // that listing is of
@@ -40,29 +32,54 @@ type submitter struct {
 	turn   uint64 // in which it was last looked up
 	row    uint64 // the Index of its row then
 	hasKey bool
+	doubt  *doubt
 }
 
-// denies reports whether the facts deny a name's commands.
-func (s *submitters) denies(facts *Facts, name string) bool {
+// doubt names an Index of a holder's row. A voter that has seen no later one may have taken a revoked key's commands.
+type doubt struct {
+	After uint64 `json:"after"`
+}
+
+// read takes no more of a holder's row than the rules depend on.
+func (s *submitter) read(row verify.Fact) {
+	var holder struct {
+		Keys  []struct{} `json:"keys"`
+		Doubt *doubt     `json:"doubt"`
+	}
+	readable := json.Unmarshal(row.Value, &holder) == nil
+	s.row, s.hasKey, s.doubt = row.Index, readable && len(holder.Keys) > 0, holder.Doubt
+}
+
+// denies reports whether the facts deny a command.
+func (a *Applier) denies(e verify.Entry) bool {
+	known := a.submitters.lookUp(a.facts, e.Submitter)
+	return known != nil && (!known.hasKey || known.doubt != nil && a.vouched[sent{e.Submitter, e.ID}] <= known.doubt.After)
+}
+
+// lookUp returns nil until the log lists every valid key.
+func (s *submitters) lookUp(facts *Facts, name string) *submitter {
 	if s.facts != facts {
 		s.facts, s.listing, s.turn = facts, facts.Listing(), s.turn+1
 	}
 	if !s.listing {
-		return false
+		return nil
 	}
 	known := s.find(name)
 	if known.turn != s.turn {
 		known.turn = s.turn
-		if row := facts.Get(verify.FactHolder, name).Index; row != known.row {
-			known.row, known.hasKey = row, facts.hasKey(name)
+		if row := facts.Get(verify.FactHolder, name); row.Index != known.row {
+			known.read(row)
 		}
 	}
-	return !known.hasKey
+	return known
 }
 
 func (s *submitters) find(name string) *submitter {
 	if s.last != nil && s.last.name == name {
 		return s.last
+	}
+	if s.known == nil {
+		s.known = map[string]*submitter{}
 	}
 	if s.last = s.known[name]; s.last == nil {
 		s.last = &submitter{name: strings.Clone(name)} // The name may share its batch's memory.

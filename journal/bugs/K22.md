@@ -1,8 +1,10 @@
 # K22: revocations could be lost, undone or learned late
 
-- **Found by** a model tester of the known issues, from the docs and the code.
+- **Found by** a model tester of the known issues, from the docs and the code. A model reviewer saw that the first fix passed only because its test had the admin run a command.
 - **How it showed.** A revocation was made while the log was stopped, and copied to one voter. That lost both copies of `trust.json` and got an older `ca.pem`, and the holder saved commands again. Earlier cases are [access-2](access-2.md), [leads-2](leads-2.md) and [callers-3](callers-3.md).
-- **Cause.** Only the operator's `publish` brought such a revocation to the log.
-- **Fix.** Under rules 5 a voter logs what its files revoke. Any other holder of the root's signed list shows it to the voters, and `revoke` leaves that list in the admin's settings, whose next command does so. Until one of them calls, voters that have lost every copy cannot know of it.
-- **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, `TestAVoterLogsWhatItsCAFileBarredWhileTheLogWasStopped` and `TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned` in `internal/node/enrolment`. Unlike the expected failure, the first has the admin run a command.
-- **Cost.** While the log is stopped, each command of that admin may wait 1.5 s longer.
+- **Cause.** A node kept what such a list said, and not the root's signature on it. So it could pass nothing on, and the revocation stayed on the one host that it was copied to.
+- **Fix.** A node that meets a signed list which the log lacks enforces it, saves it as `trust.unlogged`, and shows it to the voters until one has logged it. Notaries and learners fetch it from any voter that runs.
+  `revoke` hands it to the running voters itself, and still exits 3, since nothing is logged.
+- **What is left.** If every node that has heard of it loses both its folders before the log runs, the cluster is as if the command had reached nobody. The admin's next command then brings it again.
+- **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, now with no step of the admin, and `TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt` in `internal/node/enrolment`. Both were seen to fail without the fix and pass with it.
+- **Cost.** One more field in the protocol for joining. While the log is stopped, each command of that admin may wait 1.5 s longer.

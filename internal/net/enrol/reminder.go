@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"tally/internal/base/atomicfile"
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/verify"
@@ -102,18 +101,9 @@ func (k *Keeper) keptProofs() *ProvedRevocations {
 	return kept
 }
 
-// KeepUnlogged has the holder remind the voters of a CA file's revocations, until they have logged them.
-func (k *Keeper) KeepUnlogged(file []byte) error {
-	earlier, _ := os.ReadFile(k.keptPath(unloggedFile)) // It may be from another copy of the operator's folder.
-	if trust := k.Credentials.Trust(); !pki.SignedRevocations(trust, file).Include(pki.SignedRevocations(trust, earlier)) {
-		file = slices.Concat(earlier, file)
-	}
-	return atomicfile.Write(k.keptPath(unloggedFile), file, 0o644)
-}
-
 // keptReminder is what the holder's own two files have for the voters.
 func (k *Keeper) keptReminder() (r Reminder) {
-	r.Files, _ = os.ReadFile(k.keptPath(unloggedFile)) // There is seldom one.
+	r.Files = k.Unlogged()
 	if k.Genesis.Base != nil {
 		if kept := k.keptProofs(); kept != nil && kept.Genesis.ID() != k.Genesis.ID() {
 			r.Inherited = kept
@@ -132,20 +122,18 @@ func (k *Keeper) HasReminder() bool {
 // Remind shows every voter the revocations that their log may lack, until one says that it has logged them.
 func (k *Keeper) Remind(ctx context.Context) {
 	r := k.keptReminder()
-	hadFile := len(r.Files) > 0
-	if r.Files = append(r.Files, pki.UnloggedFile(k.Credentials)...); k.Borrowed || r.isEmpty() {
+	kept := r.Files
+	if r.Files = slices.Concat(kept, pki.UnloggedFile(k.Credentials)); k.Borrowed || r.isEmpty() {
 		return
 	}
 	body, _ := json.Marshal(r) // It was read from JSON.
 	digest := verify.Hash(sha256.Sum256(body))
-	if last := k.reminded.Load(); last != nil && *last == digest || !k.tellVoters(ctx, body, digest) {
+	if last := k.reminded.Load(); (last == nil || *last != digest) && !k.tellVoters(ctx, body, digest) {
 		return
 	}
 	k.reminded.Store(&digest)
 	// A file that stays is only sent again.
-	if hadFile {
-		_ = os.Remove(k.keptPath(unloggedFile))
-	}
+	k.dropUnlogged(kept)
 	if r.Inherited != nil {
 		_ = os.Remove(k.keptPath(provedFile))
 	}

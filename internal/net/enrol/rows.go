@@ -81,10 +81,20 @@ type Holder struct {
 	Keys []Key `json:"keys,omitempty"`
 	// Former are keys that renewals have replaced.
 	Former []Former `json:"former,omitempty"`
+	// Doubt is set from the revocation of a key until no voter can still hold a command of it.
+	Doubt *Doubt `json:"doubt,omitempty"`
 	// Inviter is the admin who made the invitation, until it is used.
 	Inviter *Inviter `json:"inviter,omitempty"`
 	// Noted are certificates of the operator's folder, as releases before the listing of keys recorded them.
 	Noted []Noted `json:"noted,omitempty"`
+}
+
+// Doubt says that some lane may still hold commands of a revoked key of the holder's name.
+type Doubt struct {
+	// After is an Index of the row. A voter that has seen a later one knows of the revocation.
+	After uint64 `json:"after"`
+	// Cleared are the seats whose lanes hold no such command any more.
+	Cleared []int `json:"cleared,omitempty"`
 }
 
 // Inviter is what a revocation can name of an admin's certificate.
@@ -166,6 +176,8 @@ func (k Key) IsRevoked(name string, revoked pki.Revocations) bool {
 // Former is a key that a renewal has replaced.
 type Former struct {
 	Fingerprint []byte `json:"fingerprint"`
+	// Serial is left out once it has been revoked.
+	Serial string `json:"serial,omitempty"`
 	// Replaced is the log's time then, in Unix milliseconds.
 	Replaced int64 `json:"replaced"`
 	// End is that of a root's certificate for it, until which it could ask to be listed again.

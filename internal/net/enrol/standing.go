@@ -117,12 +117,24 @@ func (h Holder) ReplacedAt(fingerprint []byte) int64 {
 	return 0
 }
 
+// HasRevoked reports whether Without would change the holder of a name.
+func (h Holder) HasRevoked(name string, revoked pki.Revocations) bool {
+	return slices.ContainsFunc(h.Keys, func(key Key) bool { return key.IsRevoked(name, revoked) }) ||
+		slices.ContainsFunc(h.Former, func(f Former) bool { return revoked[f.Serial] != 0 })
+}
+
 // Without returns the holder of a name without its revoked keys.
 func (h Holder) Without(name string, revoked pki.Revocations) Holder {
 	had := len(h.Keys)
 	h.Keys = slices.DeleteFunc(slices.Clone(h.Keys), func(key Key) bool { return key.IsRevoked(name, revoked) })
 	if had > 0 && len(h.Keys) == 0 {
 		h.Token = nil // It would count as unused.
+	}
+	h.Former = slices.Clone(h.Former)
+	for i, former := range h.Former {
+		if revoked[former.Serial] != 0 {
+			h.Former[i].Serial = ""
+		}
 	}
 	return h
 }
@@ -193,7 +205,7 @@ func leading(keys []Key, test func(Key) bool) (count int) {
 func (h Holder) replace(from, to int, now int64) Holder {
 	h.Former = slices.DeleteFunc(slices.Clone(h.Former), func(f Former) bool { return f.End*1000 < now })
 	for _, key := range h.Keys[from:to] {
-		former := Former{Fingerprint: key.Fingerprint, Replaced: now}
+		former := Former{Fingerprint: key.Fingerprint, Serial: key.Serial, Replaced: now}
 		if key.Root != 0 && key.Origin == nil {
 			former.End = key.End
 		}

@@ -105,6 +105,8 @@ type Response struct {
 	// Handovers serve all the proofs, which are of the rows of trust and of the holder that was asked for.
 	Handovers []verify.Handover  `json:"handovers,omitempty"`
 	Proofs    []verify.FactProof `json:"proofs,omitempty"`
+	// Unlogged are the root's lists of revocations that the log lacks. They go to nodes, and come with an Error too.
+	Unlogged []byte `json:"unlogged,omitempty"`
 
 	Certificate []byte `json:"certificate,omitempty"`
 	// Address is the one in a node's invitation.

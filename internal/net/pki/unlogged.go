@@ -42,20 +42,25 @@ func (r Revocations) Include(others Revocations) bool {
 	return true
 }
 
-// SignedRevocations returns those in another's CA file that a trusted root has signed.
-func SignedRevocations(t Trust, file []byte) Revocations {
-	revoked := Revocations{}
-	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
-		list, err := x509.ParseRevocationList(block.Bytes)
-		if err == nil && slices.ContainsFunc(t.Authorities, func(root *x509.Certificate) bool { return list.CheckSignatureFrom(root) == nil }) {
-			revoked.addList(list)
-		}
-	}
-	return revoked
-}
-
 func (r Revocations) addList(list *x509.RevocationList) {
 	for _, entry := range list.RevokedCertificateEntries {
 		r.add(entry.SerialNumber.Text(16), entry.RevocationTime.Unix())
 	}
+}
+
+// SignedRevocations returns those in another's CA file that a trusted root has signed, and the lists that hold them.
+func SignedRevocations(t Trust, file []byte) (revoked Revocations, lists []byte) {
+	revoked = Revocations{}
+	for block, rest := pem.Decode(file); block != nil; block, rest = pem.Decode(rest) {
+		list, err := x509.ParseRevocationList(block.Bytes)
+		if err != nil || !slices.ContainsFunc(t.Authorities, func(root *x509.Certificate) bool { return list.CheckSignatureFrom(root) == nil }) {
+			continue
+		}
+		more := Revocations{}
+		if more.addList(list); !revoked.Include(more) {
+			revoked.addList(list)
+			lists = append(lists, encodePEM(blockRevocations, list.Raw)...)
+		}
+	}
+	return revoked, lists
 }

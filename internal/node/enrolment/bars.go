@@ -69,13 +69,17 @@ func (s *Service) hearReminder(ctx context.Context, enclosure enrol.Enclosure, f
 	case !s.listing(view.Facts): // Such a log takes revocations only from an admin.
 		return nil
 	}
-	revoked := pki.SignedRevocations(s.credentials.Trust(), reminder.Files)
+	known := s.credentials.Trust().Revoked
+	revoked, err := s.Keeper.KeepUnlogged(reminder.Files)
+	if err != nil {
+		return err
+	}
 	started := view.Certificate.Cluster == genesis.ID() && view.Size > genesis.Inherited()
 	if reminder.Inherited != nil {
 		inherited, _ := reminder.Inherited.Open(genesis) // Another try would prove no more.
 		revoked = revoked.With(s.sparingNodes(inherited, started))
 	}
-	if !s.credentials.Trust().Revoked.Include(revoked) {
+	if !known.Include(revoked) {
 		s.Logger.Warn("a holder has shown revocations that the log lacks, and they now hold here")
 		pki.Enforce(s.credentials, revoked)
 	}

@@ -35,12 +35,13 @@ type verdict struct {
 	grounds
 	standing   enrol.Standing
 	replacedAt int64 // see [enrol.Former]
+	early      bool  // this node's log lacks the row so far, so it cannot vouch for its commands
 	replaces   bool  // the row still has keys that this one's use ends
 }
 
 type grounds struct {
-	row, trust uint64 // the indexes at which those last changed
-	listing    bool
+	own, row, trust uint64 // the indexes at which those last changed
+	listing         bool
 }
 
 // find returns the caller with a certificate, or a new one.
@@ -84,8 +85,9 @@ func (s *Service) listing(facts *state.Facts) bool {
 // judge is [enrol.Judge] on the newest that this node knows. It waits for nothing, and is cheap while that stays the same.
 func (s *Service) judge(c *caller) *verdict {
 	facts := s.Replica.Facts()
-	row := s.Keeper.Newest(facts.Get(verify.FactHolder, c.claim.Name))
-	now := grounds{row.Index, facts.Changed(verify.FactTrust), s.listing(facts)}
+	own := facts.Get(verify.FactHolder, c.claim.Name)
+	row := s.Keeper.Newest(own)
+	now := grounds{own.Index, row.Index, facts.Changed(verify.FactTrust), s.listing(facts)}
 	if v := c.verdict.Load(); v != nil && v.grounds == now {
 		return v
 	}
@@ -93,6 +95,7 @@ func (s *Service) judge(c *caller) *verdict {
 	holder, _ := enrol.ParseHolder(row)
 	v := &verdict{grounds: now, standing: enrol.Judge(c.claim, row, s.credentials.Trust().Revoked, now.listing), replacedAt: holder.ReplacedAt(c.claim.Fingerprint)}
 	_, v.replaces = holder.AfterUse(c.claim.Key, 0)
+	v.early = v.standing == enrol.Listed && holder.Doubt != nil && own.Index < row.Index
 	c.verdict.Store(v)
 	return v
 }
@@ -101,6 +104,9 @@ func (s *Service) judge(c *caller) *verdict {
 func (s *Service) Standing(certificate *x509.Certificate) (_ enrol.Standing, replacedAt int64) {
 	c, _ := s.callers.find(certificate)
 	v := s.judge(c)
+	if v.early {
+		return enrol.Applicant, 0
+	}
 	return v.standing, v.replacedAt
 }
 

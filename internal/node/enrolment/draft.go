@@ -100,6 +100,10 @@ func (d *draft) changes() (changes []verify.Change) {
 		changes = append(addRevocations(d.facts, d.revoked), d.dropRevoked()...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.rows)) {
+		if holder, taken := d.holder(name); taken {
+			holder.Doubt = d.doubtOf(name)
+			d.set(name, holder)
+		}
 		if row := d.facts.Get(verify.FactHolder, name); !bytes.Equal(row.Value, d.rows[name]) {
 			changes = append(changes, row.Set(d.rows[name]))
 		}
@@ -123,8 +127,8 @@ func (d *draft) dropRevoked() (changes []verify.Change) {
 	for row := range d.facts.Of(verify.FactHolder) {
 		if holder, _ := d.holder(row.Key); d.revoked.CoversName(row.Key, holder.NewestTenure()) {
 			d.rows[row.Key] = nil
-		} else if left := holder.Without(row.Key, d.revoked); len(left.Keys) < len(holder.Keys) {
-			d.set(row.Key, left)
+		} else if holder.HasRevoked(row.Key, d.revoked) {
+			d.set(row.Key, holder.Without(row.Key, d.revoked))
 		}
 	}
 	for row := range d.facts.Of(verify.FactRoster) {

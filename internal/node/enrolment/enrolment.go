@@ -88,12 +88,13 @@ func (s *Service) Run(ctx context.Context) error {
 	renewing.Go(func() { s.keepListing(ctx) })
 	if s.Amend != nil {
 		renewing.Go(func() { s.keepLoggingBars(ctx) })
+		renewing.Go(func() { s.keepClearingDoubts(ctx) })
 	} else {
 		renewing.Go(func() { s.keepProvingRevocations(ctx) })
-		renewing.Go(func() {
-			keepRenewed(ctx, s.Keeper.HasReminder, func(ctx context.Context, _ bool) { s.Keeper.Remind(ctx) })
-		})
 	}
+	renewing.Go(func() {
+		keepRenewed(ctx, s.Keeper.HasReminder, func(ctx context.Context, _ bool) { s.Keeper.Remind(ctx) })
+	})
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
 		s.learn(facts)
 	}

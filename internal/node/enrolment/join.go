@@ -34,9 +34,13 @@ func (s *Service) ServeJoin(conn net.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), logTimeout)
 	defer cancel()
 	response, err := s.answer(ctx, request, conn)
-	if err == nil {
-		raw, err = json.Marshal(response)
+	if err != nil {
+		response = failed(err)
 	}
+	if request.HaveEpoch != nil && request.Cluster == s.Keeper.Genesis.ID() && s.listing(s.Replica.Facts()) {
+		response.Unlogged = s.Keeper.Unlogged()
+	}
+	raw, err = json.Marshal(response)
 	tab := s.Bytes.Open(budget.Anonymous)
 	defer tab.Close()
 	if err == nil {

@@ -158,6 +158,17 @@ func TestACommandThatIsLoggedAfterItsSendersRevocationIsDenied(t *testing.T) {
 	c.MustFail(exitNotFound, []string{"balance", "100"})
 }
 
+func TestARevokedKeysCommandIsDeniedThoughItsNameHasANewKey(t *testing.T) {
+	c := start(t)
+	var again string
+	c.openAcrossARevocation(func() {
+		again = c.issue("alice", "--same-holder")
+		c.MustRun("--connection", again, "open", "102")
+	})
+	c.MustFail(exitNotFound, []string{"balance", "100"})
+	c.MustRun("--connection", again, "open", "103")
+}
+
 func TestNoRenewalThatARotationCouldMissIsMadeForAUser(t *testing.T) {
 	c := start(t)
 	c.issue("alice")

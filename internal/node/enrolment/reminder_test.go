@@ -1,15 +1,17 @@
 package enrolment_test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"tally/internal/net/pki"
-	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 )
 
 func TestARevocationThatWasNeverLoggedOutlivesANodesFiles(t *testing.T) {
@@ -25,15 +27,49 @@ func TestARevocationThatWasNeverLoggedOutlivesANodesFiles(t *testing.T) {
 	a.Stop()
 	testkit.Must(t, errors.Join(os.WriteFile(caFile, before, 0o600), os.RemoveAll(filepath.Join(a.Dir, pki.KeptFile)), os.RemoveAll(filepath.Join(a.DataDir, pki.KeptFile))))
 	c.startVoters()
-	c.Await(func() error {
-		c.Run("status")
-		if _, admin := c.Party("admin"); !admin.Credentials.Logged().Revoked.Covers(certificateIn(alice)) {
-			c.Run("credentials", "refresh")
-			return errors.New("the log lacks the revocation")
-		}
-		return nil
-	})
-	c.awaitEndOf(alice, c.Voters...)
+	c.awaitLoggedRevocation(alice)
+	c.mustBeShutOut(alice)
+}
+
+// awaitLoggedRevocation only reads the voters' files, so that no caller brings them anything.
+func (c cluster) awaitLoggedRevocation(folder string) {
+	c.t.Helper()
+	for _, n := range c.Voters {
+		c.Await(func() error {
+			var kept struct{ Logged pki.Trust }
+			raw, _ := os.ReadFile(filepath.Join(n.DataDir, pki.KeptFile))
+			if json.Unmarshal(raw, &kept) != nil || !kept.Logged.Revoked.Covers(certificateIn(folder)) {
+				return errors.New("the log of " + n.Name + " lacks the revocation")
+			}
+			return nil
+		})
+	}
+}
+
+func TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt(t *testing.T) {
+	for name, options := range map[string]testcluster.Options{"notaries": {Notaries: true}, "a learner": {Learners: 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := startWith(t, options)
+			alice, a := c.issue("alice"), c.Voters[0]
+			caFile := filepath.Join(a.Dir, pki.CAFile)
+			before := logtest.Must(os.ReadFile(caFile))
+			c.Voters[1].Stop()
+			c.Voters[2].Stop()
+			c.failsAtBank(exitUnavailable, "revoke alice --timeout 2s", "NOT logged")
+			testkit.Must(t, os.WriteFile(caFile, logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+			c.awaitEndOf(alice, slices.Concat(c.Voters[:1], c.Notaries, c.Learners)...)
+			a.Stop()
+			testkit.Must(t, os.WriteFile(caFile, before, 0o600))
+			for _, dir := range []string{a.Dir, a.DataDir} {
+				for _, file := range logtest.Must(filepath.Glob(filepath.Join(dir, "trust.*"))) {
+					testkit.Must(t, os.Remove(file))
+				}
+			}
+			c.startVoters()
+			c.awaitLoggedRevocation(alice)
+			c.mustBeShutOut(alice)
+		})
+	}
 }
 
 func TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned(t *testing.T) {
@@ -43,8 +79,7 @@ func TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned(t *testing.T) {
 	defer own.Close()
 	own.Absorb(pki.Revocations{pki.Serial(certificateIn(alice)): 2})
 	testkit.Must(t, own.Save())
-	keeper := logtest.Must(logtest.Must(config.ReadConnection(mallory)).Load()).Keeper
-	testkit.Must(t, keeper.KeepUnlogged(logtest.Must(os.ReadFile(filepath.Join(dir, pki.CAFile)))))
+	testkit.Must(t, os.WriteFile(filepath.Join(mallory, "trust.unlogged"), logtest.Must(os.ReadFile(filepath.Join(dir, pki.CAFile))), 0o600))
 	c.Await(func() error {
 		c.Run("credentials", "refresh", "--connection", mallory)
 		if _, err := os.Stat(filepath.Join(mallory, "trust.unlogged")); err == nil {

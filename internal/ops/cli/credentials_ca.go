@@ -86,7 +86,7 @@ func spreading(dir string, untold error) string {
 	if untold == nil {
 		return "It is logged, and reaches every node by itself. tally status names any that lacks it."
 	}
-	return fmt.Sprintf("It is NOT logged: %s\nSo it holds on a node only once %s is copied there, or after: tally credentials publish --dir %s",
+	return fmt.Sprintf("It is NOT logged: %s\nSo it surely holds on a node only once %s is copied there, or after: tally credentials publish --dir %s",
 		plainLines(untold.Error()), plain(filepath.Join(dir, pki.CAFile)), plain(dir))
 }
 

@@ -118,12 +118,12 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 	// Settings outside the folder have not got its CA file.
 	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, _ *operator.Operator) error {
 		switch {
-		case c.Credentials.Trust().Revoked.TimeOf(target) != before:
-		case untold == nil:
+		case untold != nil: // The voters that run bar the holder at once, and pass that on.
+			file, _ := os.ReadFile(filepath.Join(dir, pki.CAFile)) // It has just been written.
+			_, _ = c.Keeper.KeepUnlogged(file)                     // The folder has it, and the command fails anyway.
+			c.Keeper.Remind(ctx)
+		case c.Credentials.Trust().Revoked.TimeOf(target) == before:
 			keepRevocation(ctx, c, target, before)
-		default:
-			file, err := os.ReadFile(filepath.Join(dir, pki.CAFile))
-			return errors.Join(err, c.Keeper.KeepUnlogged(file))
 		}
 		return nil
 	})

@@ -20,6 +20,7 @@ const (
 	factSecret
 	factTime
 	factBounds
+	factVoucher = 11
 )
 
 type fact struct {
@@ -55,7 +56,7 @@ func (f *facts) change(e record.Entry) (result []byte, timed bool) {
 	values, stale := map[fact][]byte{}, false
 	for count := c.u32(); count > 0 && !c.short; count-- {
 		row, replaces := fact{c.u8(), string(c.bytes())}, c.u64()
-		values[row], stale = c.bytes(), stale || row.kind != factTime && replaces != f.rows[row]
+		values[row], stale = c.bytes(), stale || row.kind != factTime && row.kind != factVoucher && replaces != f.rows[row]
 	}
 	switch {
 	case f.secret == nil && (values[fact{factRules, "log"}] == nil || values[fact{kind: factSecret}] == nil):
