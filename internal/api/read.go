@@ -90,7 +90,7 @@ func (s *Server) Lookup(ctx context.Context, request *tallyv1.LookupRequest) (*t
 		response.State, response.Attestation = by.state, by.attestation
 	} else {
 		// R7. An archive's index of ids is not certified, so only the node's own whole log counts.
-		response.Final = r.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten
+		response.Final = r.store.First() == 0 && id.Time() <= r.view.Certificate.Forgotten && s.Voter != nil && s.Voter.AllHaveForgotten(ctx, id)
 	}
 	response.Verified, response.Certificate = r.verified(), r.note()
 	return response, err

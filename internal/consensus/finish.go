@@ -18,8 +18,8 @@ type Unfinished struct {
 	// Left counts entries that the journal has no slot for, or at least one for each batch that a vote names and it lacks.
 	// In a journal that has lost records, they may have been signed.
 	Left uint64
-	// Filler, if the next slot has no vote, is one for the batches that are left. They lie in one lane, so any vote would order them alike.
-	Filler *Recorder
+	// Unslotted are those of them that can be put in order.
+	Unslotted Unslotted
 }
 
 // Finish replays a journal as a start does. It needs only the Trust, Order, IDs and Verify of cfg.
@@ -47,21 +47,8 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 		u.Tails, u.Runs = append(u.Tails, l.tail), append(u.Runs, runs...)
 	}
 	top := c.linkAt(len(c.chain))
-	u.Left, u.Filler = c.countLeft(top.order), c.fillerAfter(top)
+	u.Left, u.Unslotted = c.countLeft(top.order), c.unslotted(top, records)
 	return u, nil
-}
-
-func (c *Core) fillerAfter(top *link) *Recorder {
-	v, lanes := Value{Now: top.tail.Time}, 0
-	for i, boot := range top.order.plan.Boots {
-		if v.Cut[i] = c.lane(boot).have; v.Cut[i] > top.order.lanes[i] {
-			lanes++
-		}
-	}
-	if lanes != 1 || c.slots[top.order.next].likely() != nil {
-		return nil
-	}
-	return &Recorder{At: top.order.next, Vote: Proposal{Priority: topPriority, Value: v}}
 }
 
 func (c *Core) countLeft(top order) (left uint64) {

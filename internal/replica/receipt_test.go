@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -27,9 +28,11 @@ func (a answered) SubmitSummed(_ []verify.Entry, _ []uint64, _ []*voter.Series, 
 	return nil
 }
 
-func (answered) UntilBatch() time.Duration { return 0 }
-func (answered) BackedUp(bool) bool        { return false }
-func (answered) OnFitness(func())          {}
+func (answered) UntilBatch() time.Duration                        { return 0 }
+func (answered) AllHaveForgotten(context.Context, verify.ID) bool { return false }
+
+func (answered) BackedUp(bool) bool { return false }
+func (answered) OnFitness(func())   {}
 
 func TestNoReceiptIsGivenBetweenASnapshotAndTheNextCertificate(t *testing.T) {
 	w, objects := newWorld(t), newGated(t)

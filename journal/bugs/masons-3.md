@@ -12,10 +12,12 @@
 
 Mending the voter's log in `fence` was not possible, since the other survivors are stopped then.
 
-A model tester then found that a journal was passed over if its only late vote was the damaged one. Its batches are now inherited if they lie in one lane, which fixes their order. `found` still demands `--give-up` for any that the damage took.
+A model tester then found that a journal was passed over if its only late vote was the damaged one: see [executors-1](executors-1.md).
 
-**What is left.** Batches of two lanes are given up, since only the vote had their order. Damage that takes a voter's last votes whole, with their batches and with nothing sound after them, leaves no trace once a reboot has taken the mark. `found` then only says that the log's end was damaged.
+**Third fix.** Damage that took a voter's last votes whole, with their batches, left nothing to count once a reboot had taken the mark, so `found` only warned. But the store knows that it has lost synced bytes.
+A voter's file now says so, unless what was set aside holds the whole end of its journal. If no surviving voter has all its votes, `found` demands `--give-up` for the next index, and says that any number may follow.
+A log that was cut short at the border of two records passed for whole in the same way, and no longer does.
 
-**Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth. For the second fix, see `remains_test.go` in `internal/ops/successor`, which also damages one log in 100 places in turn.
+**Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth. For the second fix, see `remains_test.go` in `internal/ops/successor`, which also damages one log in 100 places in turn. `TestVotesThatDamageTookWholeAreNotDroppedUnasked` and `TestABatchThatEndsATruncatedLogIsInherited` were seen to fail without the third.
 
-**Cost.** A fence file grows by up to 5.6 MB of ids, and by what was set aside past the log's end.
+**Cost.** A fence file grows by up to 5.6 MB of ids, and by what was set aside past the log's end. `found` also asks when the damage took nothing of worth, since it cannot tell.

@@ -176,7 +176,7 @@ func (e *estate) historyTo(size uint64, stretches []*held) *verify.History {
 func byEpoch(a, b verify.Handover) int { return cmp.Compare(a.Membership.Epoch, b.Membership.Epoch) }
 
 // replay runs a journal that was set aside from the latest certificate within the estate.
-func (e *estate) replay(m *mending, journal [][]byte, stretches []*held, more ...consensus.Record) (_ *held, u consensus.Unfinished, _ error) {
+func (e *estate) replay(m *mending, journal [][]byte, stretches []*held) (_ *held, u consensus.Unfinished, _ error) {
 	records, err := decodeRecords(journal)
 	if err != nil {
 		return nil, u, err
@@ -185,7 +185,7 @@ func (e *estate) replay(m *mending, journal [][]byte, stretches []*held, more ..
 	if err != nil {
 		return nil, u, err
 	}
-	u, err = voter.Finish(append(records, more...), trust, order, func(after int64, each func(verify.ID, uint64)) error {
+	u, err = voter.Finish(records, trust, order, func(after int64, each func(verify.ID, uint64)) error {
 		for id, index := range m.ids {
 			if id.Time() > after && index < trust.Size() {
 				each(id, 0)
@@ -234,11 +234,6 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 			continue
 		}
 		h, u, err := e.replay(m, m.Journal, stretches)
-		cut := m.JournalDamaged && u.Left > 0
-		// The damage may have taken other batches with the vote, so the operator must still give those up.
-		if cut && u.Filler != nil && !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() }) {
-			h, u, err = e.replay(m, m.Journal, stretches, *u.Filler)
-		}
 		if recent := e.source.IDs; m.cutAt < e.source.Size() && (recent == nil || recent.First > m.cutAt) { // A resend could be logged twice.
 			err = fmt.Errorf("the file of %s lacks the ids of its entries; fence it again with --from %d", e.source.Name, m.cutAt)
 		}
@@ -246,11 +241,17 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 			e.owe(e.frontier.Size()+1, fmt.Errorf("%s has votes in %s, which cannot be replayed: %w", m.name, m.Folder, err))
 			continue
 		}
-		stretches = append(stretches, h)
-		if e.takeCertified(h, stretches); cut {
-			left := max(u.Left, 1)
-			e.owe(h.end()+left, fmt.Errorf("%s may have signed %d entries or more, but its last votes in %s are damaged; fence a node that has them", m.name, h.end()+left, m.Folder))
+		if m.JournalDamaged && (u.Left > 0 || len(u.Unslotted.Runs) > 0) {
+			signed := h.end() + u.Left
+			if !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() && !h.wouldContinue(u.Unslotted, other) }) {
+				h.addUnslotted(u.Unslotted)
+			}
+			// The damage may have taken other batches with the votes, so the operator must still give those up.
+			signed = max(signed, h.end()+1)
+			e.owe(signed, fmt.Errorf("%s may have signed %d entries or more, but its last votes in %s are damaged; fence a node that has them", m.name, signed, m.Folder))
 		}
+		stretches = append(stretches, h)
+		e.takeCertified(h, stretches)
 	}
 	return stretches
 }

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
+	"tally/internal/net/pki"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"
@@ -25,6 +26,8 @@ type Remains struct {
 	JournalDamaged bool     `json:"journal_damaged,omitempty"`
 	// IDs are those in the node's log that bear on a replay of the journals.
 	IDs []verify.ID `json:"ids,omitempty"`
+
+	endsWhole bool // past the node's log, with all the votes that were open there
 }
 
 // Remnant is a [store.SalvagedBlock].
@@ -58,19 +61,21 @@ func decodeRecords(journal [][]byte) (records []consensus.Record, _ error) {
 // salvage adds what the folders that were cut off hold past the node's log.
 func (n *stopped) salvage(s *Survivor, from *uint64) error {
 	folders, _ := n.store.CutOff() // The file's Unseen has that error.
-	if len(folders) == 0 {
-		return nil
-	}
 	live, err := voter.ReadJournal(n.store)
 	if err != nil {
 		return err
 	}
+	s.Restored = n.store.Restored()
+	s.LostVotes = n.identity.Roles.Has(pki.Voter) && (n.store.Damaged() || live.Lost())
 	// A voter that has voted since a cut was readmitted, or had told nobody of the votes that went.
 	votedSince := live.Cluster() != verify.ClusterID{} && !live.Lost()
 	for _, folder := range slices.Backward(folders) {
 		r, voted, err := n.salvageFolder(folder, from, !votedSince && !n.store.LacksIDs())
 		if err != nil {
 			return fmt.Errorf("%s may have later entries than the log, and cannot be read; to do without it, move it away: %w", folder, err)
+		}
+		if !votedSince && r.endsWhole {
+			s.LostVotes = false
 		}
 		if votedSince = votedSince || voted; len(r.Blocks)+len(r.Journal) > 0 {
 			s.Remains = append(s.Remains, r)
@@ -108,6 +113,7 @@ func (n *stopped) salvageFolder(folder string, from *uint64, wantsVotes bool) (r
 	if (voted || journal.Damaged) && wantsVotes {
 		r.Journal, r.JournalDamaged = journal.Records, journal.Damaged
 	}
+	r.endsWhole = wantsVotes && !journal.Damaged && (voted || len(r.Blocks) > 0)
 	if records, err = r.records(); err != nil || len(records) == 0 || n.store.LacksIDs() {
 		return r, voted, err
 	}

@@ -146,6 +146,15 @@ func TestWhereverRecentDamageLiesNothingIsDroppedUnasked(t *testing.T) {
 
 func TestABatchWhoseVoteIsDamagedIsInherited(t *testing.T) {
 	t.Parallel()
+	inheritABatchWithoutItsVote(t, func(raw []byte, end int) []byte { return append(raw[:end], make([]byte, len(raw)-end)...) })
+}
+
+func TestABatchThatEndsATruncatedLogIsInherited(t *testing.T) {
+	t.Parallel()
+	inheritABatchWithoutItsVote(t, func(raw []byte, end int) []byte { return raw[:end] })
+}
+
+func inheritABatchWithoutItsVote(t *testing.T, damage func(raw []byte, from int) []byte) {
 	d := newDrill(t, testcluster.Options{})
 	payment, index, _ := d.loseAsItSigns()
 	file, raw := logFile(d.Voters[0])
@@ -153,8 +162,7 @@ func TestABatchWhoseVoteIsDamagedIsInherited(t *testing.T) {
 	for batch := bytes.Index(raw, payment.Attachment); end < batch; { // A record's header has 9 bytes, with the length after the first.
 		end += 9 + int(binary.BigEndian.Uint32(raw[end+1:]))
 	}
-	clear(raw[end:])
-	testkit.Must(t, os.WriteFile(file, raw, 0o600))
+	testkit.Must(t, os.WriteFile(file, damage(raw, end), 0o600))
 	d.fence(d.Voters[0])
 	found := d.found(d.planVoters("d", "e")...)
 	refusal := d.Run(found...)
@@ -163,9 +171,7 @@ func TestABatchWhoseVoteIsDamagedIsInherited(t *testing.T) {
 		t.Fatalf("found says %+v", refusal)
 	}
 	f := d.mustFound(found, "--give-up", strings.TrimSpace(rest))
-	if f.GivenUp.First <= index && f.GivenUp.Last > f.GivenUp.First {
-		t.Skip("another batch has shared the slot, so only the vote knew their order")
-	} else if !slices.ContainsFunc(f.Uncertified, func(c successor.Command) bool { return c.ID == payment.ID }) {
+	if !inherits(f, payment) {
 		t.Errorf("entry %d is not among %v", index, f.Uncertified)
 	}
 }

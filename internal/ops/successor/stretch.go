@@ -69,6 +69,8 @@ type held struct {
 	handovers []verify.Handover
 	// carried ends the entries after last that an earlier founding certified, if its successor is passed over.
 	carried verify.Tail
+	// unslotted says that its last tail stands for any number of slots.
+	unslotted bool
 }
 
 // checkStretch proves the survivor's stretch as far as it has certificates.
@@ -141,7 +143,12 @@ func (h *held) treeAt(size uint64) verify.Frontier {
 
 // agrees reports whether a voter's slots may have been decided as it has them, given one that was decided.
 func (h *held) agrees(decided verify.Tail) bool {
-	return !decided.After(h.last) || slices.Contains(h.Tails, decided)
+	return !decided.After(h.last) || slices.Contains(h.Tails, decided) || h.unslotted && h.continues(decided.Size, decided.Root) && !h.outlivedBy(decided)
+}
+
+// outlivedBy reports that a tail within the stretch has forgotten the id of a later entry, which so was never saved there.
+func (h *held) outlivedBy(t verify.Tail) bool {
+	return slices.ContainsFunc(h.entries[t.Size-h.First:], func(e verify.Entry) bool { return e.Kind.FromClient() && e.ID.Time() <= t.Forgotten })
 }
 
 // tip is the last of a voter's slots.

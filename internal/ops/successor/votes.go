@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"tally/internal/consensus"
 )
 
 // takeVotes goes on with the survivors' uncertified slots. A lost voter may have completed the certificate of any of them,
@@ -31,4 +33,37 @@ func (e *estate) takeVotes(stretches []*held) error {
 		e.vouch(best.tip())
 	}
 	return nil
+}
+
+// addUnslotted ends a voter's stretch with the batches whose votes are lost.
+func (h *held) addUnslotted(u consensus.Unslotted) {
+	for _, run := range u.Runs {
+		for i := range run.Len() {
+			h.entries = append(h.entries, run.Entry(i))
+		}
+	}
+	if len(u.Runs) > 0 {
+		h.Tails, h.Root, h.unslotted = append(h.Tails, u.Tail), u.Tail.Root, true
+	}
+}
+
+// wouldContinue reports whether those batches bear out all of another stretch.
+func (h *held) wouldContinue(u consensus.Unslotted, other *held) bool {
+	longer := held{Stretch: &Stretch{First: h.First}, start: h.start, entries: slices.Clip(h.entries)}
+	longer.addUnslotted(u)
+	return longer.continues(other.end(), other.Root)
+}
+
+// oweLostVotes is for a founding in which no surviving voter has all its votes. Nothing then says how many entries they were for.
+// If one has, the others are the two voters whose data any successor does without.
+func (e *estate) oweLostVotes(survivors []Survivor) {
+	if slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Key != nil && s.Certificate != nil && !s.LostVotes && !s.Restored }) {
+		return
+	}
+	for _, s := range survivors {
+		if s.LostVotes {
+			e.owe(e.frontier.Size()+1, fmt.Errorf("%s has lost data, and its last votes with it, so it may have signed entry %d and any number after it; "+
+				"check the users' latest receipts against that index", s.Name, e.frontier.Size()))
+		}
+	}
 }

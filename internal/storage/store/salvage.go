@@ -24,7 +24,7 @@ type SalvagedBlock struct {
 // SalvagedJournal is the sound records that had not been released where such a folder ends.
 type SalvagedJournal struct {
 	Records [][]byte
-	Damaged bool // others may have lain among them
+	Damaged bool // others may have lain among them, or after them
 }
 
 // Salvage reads one of the folders that CutOff lists, past any damage. It yields each block that was certified after a tail, oldest first.
@@ -44,7 +44,8 @@ func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)
 			v.damagedTo, v.bridging = at, true
 		}
 	}
-	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released}, err
+	// A folder that was cut off and shows no damage has lost its end, at the border of two records.
+	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || v.damagedTo == 0}, err
 }
 
 type salvager struct {

@@ -639,7 +639,7 @@ type LookupResponse struct {
 	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Left out if the id is not found below the verified index.
 	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// Set if the id is not in the log and never will be. Any other "not found" may yet change.
+	// Set if the id is not in the log and never will be, in a successor either. Only a voter says so. Any other "not found" may yet change.
 	Final bool `protobuf:"varint,4,opt,name=final,proto3" json:"final,omitempty"`
 	// With attest, as in ProveResultResponse.
 	State         *StateProof `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package successor_test
 
 import (
@@ -10,10 +8,8 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/ops/successor"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
-	"tally/internal/testing/knownbugs"
 )
 
 func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
@@ -39,16 +35,33 @@ func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
 		n.Start()
 	}
 	reader := d.Client("admin", others...)
+	var absent error
 	d.Await(func() error {
-		d.submit(pay(1)) // The window moves only past ids that are in the log.
+		if d.submit(pay(1), others...).Certificate.Forgotten < payment.ID.Time() { // The window moves only past ids that are in the log.
+			return errors.New("the id is not forgotten")
+		}
+		if _, absent = reader.Lookup(d.Context(), payment.ID, client.Freshness{Barrier: true}); !errors.Is(absent, client.ErrNotFound) {
+			return errors.Join(errors.New("the id is not absent"), absent)
+		}
+		return nil
+	})
+	if errors.Is(absent, client.ErrExpired) {
+		t.Fatalf("a successor of %s would book the id, and the others say: %v", lone.Name, absent)
+	}
+
+	lone.Start()
+	d.Await(func() error {
 		if _, err := reader.Lookup(d.Context(), payment.ID, client.Freshness{}); !errors.Is(err, client.ErrExpired) {
 			return errors.Join(errors.New("the id has not expired"), err)
 		}
 		return nil
 	})
+	lone.Kill()
+	if _, err := reader.Lookup(d.Context(), payment.ID, client.Freshness{}); errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrExpired) {
+		t.Errorf("the id had expired, and now: %v", err)
+	}
 	d.fence(lone)
-	f := d.mustFound(d.found(d.planVoters("d", "e")...), "--dry-run")
-	if slices.ContainsFunc(f.Uncertified, func(c successor.Command) bool { return c.ID == payment.ID }) {
-		knownbugs.Show(t, "the successor books the id %v, which never would be", payment.ID)
+	if inherits(d.mustFound(d.found(d.planVoters("d", "e")...), "--dry-run"), payment) {
+		t.Errorf("the successor books the id %v, which never would be", payment.ID)
 	}
 }

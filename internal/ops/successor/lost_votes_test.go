@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package successor_test
 
 import (
@@ -19,7 +17,6 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
-	"tally/internal/testing/knownbugs"
 )
 
 // zeroRecordsFrom zeroes the first voter's records from the payment's batch on, except those that hold one of the spared texts.
@@ -41,17 +38,19 @@ func inherits(f successor.Founded, payment client.Command) bool {
 }
 
 func TestVotesThatDamageTookWholeAreNotDroppedUnasked(t *testing.T) {
+	t.Parallel()
 	d := newDrill(t, testcluster.Options{})
 	payment, index, _ := d.loseAsItSigns()
 	d.zeroRecordsFrom(payment)
 	d.fence(d.Voters[0]) // It is not shown the mark, as after a reboot.
 	found := append(d.found(d.planVoters("d", "e")...), "--dry-run")
 	if !strings.Contains(d.Run(found...).Stderr, "--give-up ") && !inherits(d.mustFound(found), payment) {
-		knownbugs.Show(t, "found drops entry %d, which has a receipt, and demands no --give-up", index)
+		t.Errorf("found drops entry %d, which has a receipt, and demands no --give-up", index)
 	}
 }
 
 func TestBatchesOfTwoLanesWhoseVotesAreDamagedAreInherited(t *testing.T) {
+	t.Parallel()
 	d := newDrill(t, testcluster.Options{})
 	settings := d.ClientConfig("admin", d.Voters[0])
 	settings.Alone = true
@@ -73,7 +72,7 @@ func TestBatchesOfTwoLanesWhoseVotesAreDamagedAreInherited(t *testing.T) {
 	if _, owed, refused := strings.Cut(d.Run(found...).Stderr, "--give-up "); refused {
 		found = append(found, "--give-up", strings.TrimSpace(owed))
 	}
-	if !inherits(d.mustFound(found), payment) {
-		knownbugs.Show(t, "entry %d has a receipt and a sound batch, and is given up", index)
+	if f := d.mustFound(found); !slices.Contains(f.Uncertified, successor.Command{Index: index, ID: payment.ID, Submitter: "admin"}) {
+		t.Errorf("entry %d has a receipt and a sound batch, and is not among %v", index, f.Uncertified)
 	}
 }
