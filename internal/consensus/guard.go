@@ -28,7 +28,7 @@ func (w watched) Word(seat int) (_ rollback.Word, fresh bool) {
 	s := w.c.peers[seat].status
 	return rollback.Word{
 		Key: s.Key, Certified: s.Certified, RoundTrips: s.RoundTrips,
-		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Marked: s.Marked, Lost: s.Lost, Held: s.Holds,
+		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Assured: s.Assured, Lost: s.Lost, Held: s.Holds,
 	}, w.c.fresh(seat)
 }
 

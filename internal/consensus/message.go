@@ -105,7 +105,7 @@ type Status struct {
 
 	HasNotary, Vouched bool     // rollback.Guard's HasNotary and AccountedFor
 	Holds              Position // its Held; it travels only with HasNotary
-	Marked             bool     // its Marked, if it is not Vouched; it travels as an empty Swap, which every release passes over
+	Assured            bool     // its Assured, if it is not proven; it travels as an empty Swap, which every release passes over
 
 	Certified Position // the first slot that it holds no certificate for
 	Lanes     [seats]Boot

@@ -30,7 +30,7 @@ type Counts struct {
 type SeatReport struct {
 	Heard, Proven, Current, Lost bool
 	HasNotary, Vouched           bool // as in Status
-	Watched                      bool // as in its Watches
+	Assured                      bool // as in rollback.Guard
 	RoundTrip, SyncTime          time.Duration
 	ClockAhead                   time.Duration // of this voter's clock
 	ClockDoubt                   time.Duration // the most by which that may be wrong
@@ -93,7 +93,8 @@ func (c *Core) Report() Report {
 		if s == nil || !c.seated() {
 			continue
 		}
-		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, HasNotary: s.HasNotary, Vouched: s.Vouched, Watched: c.guard.Watches(i), SyncTime: c.syncTime()}
+		seat := SeatReport{Heard: true, Proven: s.Key == c.members.Seats[i].Key, Current: s.Ready, Lost: s.Lost, HasNotary: s.HasNotary, Vouched: s.Vouched, SyncTime: c.syncTime()}
+		seat.Assured = s.Assured || seat.Proven && s.Vouched && !s.Lost
 		if i == c.me {
 			r.Marked = c.guard.Marked()
 		} else {

@@ -55,11 +55,11 @@ func (n *notaries) dropFormer() {
 	}
 }
 
-// keepChanging has the voter ask for a key under the appointed notary, for as long as it uses another or none.
+// keepChanging has the voter ask for a key under the appointed notary, for as long as it uses a former record.
 func (l *notaryLink) keepChanging(ctx context.Context) {
 	for failing := false; wait.Sleep(ctx, notaryEvery); {
 		n, record := l.notaries.Load(), l.node.voter.Record()
-		if n == nil || (record.Record != n.kept.Record || n.former.Load() == nil) && record != (notary.Binding{}) {
+		if n == nil || record.Record != n.kept.Record || n.former.Load() == nil {
 			continue
 		}
 		err := l.node.voter.ChangeNotary(ctx, record, n.appointed)
@@ -107,8 +107,8 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 func (l *notaryLink) planChange(ctx context.Context, next remote.Status) (none appointment.Former, _ error) {
 	voter := l.node.voter
 	n, record := l.notaries.Load(), voter.Record()
-	if record == (notary.Binding{}) && voter.Status().Notary.Marked {
-		return none, nil
+	if n == nil && voter.Status().Notary.Marked {
+		return l.planFirst(ctx, next)
 	}
 	if n != nil && voter.HoldsListedKey() {
 		present := l.greet(ctx, n.inUse().Status().Address)
@@ -126,6 +126,16 @@ func (l *notaryLink) planChange(ctx context.Context, next remote.Status) (none a
 		return none, ctx.Err()
 	}
 	return none, voter.MayGiveUpKey()
+}
+
+// planFirst has a voter's first notary take both parts, so that the listed key has a record too.
+func (l *notaryLink) planFirst(ctx context.Context, first remote.Status) (appointment.Former, error) {
+	former := appointment.Former{Address: first.Address, Name: first.Name}
+	client := remote.NewClient(l.node.transport, first.Address, l.node.Genesis.ID(), former.Vet)
+	defer client.Close()
+	binding, err := l.node.voter.OpenFirstRecord(ctx, client)
+	former.Record = binding.Record
+	return former, err
 }
 
 // greet finds out who answers at an address now.

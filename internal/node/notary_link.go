@@ -185,7 +185,7 @@ func (l *notaryLink) reconcile() (changes []verify.Change, err error) {
 		}
 		changes, err = l.book.Reconcile(l.node.replica.Facts())
 		// The log names the notary of the listed key, since that is the one to ask after a loss of this disk.
-		if n := l.notaries.Load(); n != nil && n.inUse() != n.appointed {
+		if n := l.notaries.Load(); n != nil && (l.node.voter.Record() == notary.Binding{} || n.inUse() != n.appointed) {
 			changes = nil
 		}
 		return err
@@ -228,14 +228,10 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
 		Vouches:  s.Notary != notary.ID{} && bound == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
 		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(l.node.notarised()), Marked: voting.Notary.Marked,
+		Assured: voting.Seat >= 0 && voting.Seats[voting.Seat].Assured,
 	}
 	if bound != (notary.ID{}) {
 		link.BoundTo = bound[:]
-	}
-	for i, seat := range voting.Seats {
-		if seat.Watched {
-			link.Watches = append(link.Watches, voting.Membership.Seats[i].Name)
-		}
 	}
 	if client != n.appointed {
 		link.NextAddress = n.appointed.Status().Address

@@ -45,6 +45,7 @@ func (a Answer) Append(dst []byte) []byte {
 	w := wire.Writer(append(dst, version, byte(a.Verdict)))
 	w.Raw(a.Notary[:])
 	w.U64(a.Syncs)
+	putFlag(&w, a.Unbroken)
 	return w
 }
 
@@ -54,7 +55,7 @@ func ParseAnswer(raw []byte) (a Answer, _ error) {
 	r.Version("a notary's answer", version)
 	a.Verdict = Verdict(r.U8())
 	r.Fill(a.Notary[:])
-	a.Syncs = r.U64()
+	a.Syncs, a.Unbroken = r.U64(), readFlag(r)
 	if a.Verdict < Recorded || a.Verdict > Unknown || a.Notary == (ID{}) {
 		r.Fail("a notary's answer has no known verdict, or names no notary")
 	}
@@ -98,6 +99,21 @@ func ReadCertified(r *wire.Reader) verify.Certificate {
 		r.Fail("it ends with something that is no certificate")
 	}
 	return c
+}
+
+// putFlag comes last, and takes no bytes unless the flag is set.
+func putFlag(w *wire.Writer, set bool) {
+	if set {
+		w.Bool(true)
+	}
+}
+
+func readFlag(r *wire.Reader) bool {
+	set := r.Len() > 0
+	if set && !r.Bool() {
+		r.Fail("it ends with a flag that is not set")
+	}
+	return set
 }
 
 // Put writes the binding.

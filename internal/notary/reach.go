@@ -15,6 +15,8 @@ type Reach struct {
 	End position.Position
 	// Contested is the first slot beyond all in which it may have gone past the first step, where another value can win.
 	Contested position.Position
+	// Proven: the voter's mark proved its disk at that write.
+	Proven bool
 }
 
 // SameReach in a request leaves the record's as it is. It is for a request on which nothing will be said.
@@ -38,6 +40,7 @@ func (r Reach) Put(w *wire.Writer) {
 		r.End.Put(w)
 		r.Contested.Put(w)
 	}
+	putFlag(w, r.Proven)
 }
 
 // ReadReach reads what Put wrote.
@@ -49,5 +52,6 @@ func ReadReach(in *wire.Reader) (r Reach) {
 	if r.End, r.Contested = position.Read(in), position.Read(in); r == (Reach{}) {
 		in.Fail("it ends with a reach that says nothing")
 	}
+	r.Proven = readFlag(in)
 	return r
 }

@@ -53,6 +53,9 @@ type Record struct {
 
 	Certified verify.Certificate // the newest that a request has brought, or zero
 	Reach     Reach              // of all that was said up to Digest, or zero
+
+	// Unbroken: this very process has recorded a write of the proven voter, and every one since. It is never stored.
+	Unbroken bool
 }
 
 // First returns the record that allows one first start, for a voter whose key the genesis lists.
@@ -100,6 +103,8 @@ type Answer struct {
 	Verdict Verdict
 	Notary  ID
 	Syncs   uint64 // of the record, for messages
+	// Unbroken is the record's. Only a request with SameReach is told, which no voter of the fifth release sends.
+	Unbroken bool
 }
 
 // Errors of Decide. A voter takes them as it takes silence.
@@ -118,7 +123,9 @@ type State struct {
 // is not nil, the caller must make it durable and put it in Records before it answers, or decides for that record again.
 func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ error) {
 	held, known := s.Records[r.Binding.Record]
-	answer := func(v Verdict) Answer { return Answer{v, s.ID, held.Digest.Syncs} }
+	answer := func(v Verdict) Answer {
+		return Answer{v, s.ID, held.Digest.Syncs, v == Recorded && held.Unbroken && r.Reach == SameReach}
+	}
 	switch {
 	case known && held.Voter != voter:
 		return Answer{}, nil, ErrNotYours
@@ -135,12 +142,15 @@ func (s State) Decide(voter string, r Request) (_ Answer, changed *Record, _ err
 	case slices.Contains(r.From, held.Digest) && held.Digest.Syncs < r.To.Syncs:
 		held.Digest, held.Certified = r.To, Newer(r.Cluster, held.Certified, r.Certified)
 		if r.Reach != SameReach {
-			held.Reach = r.Reach
+			held.Reach, held.Unbroken = r.Reach, held.Unbroken || r.Reach.Proven
 		}
 		return answer(Recorded), &held, nil
 	case held.Digest.Syncs < r.oldest():
 		// The voter has had an answer for a later digest than this one, so it is the notary that has gone back.
-		return answer(Unknown), nil, nil
+		if held.Unbroken { // Its memory went back too.
+			held.Unbroken, changed = false, &held
+		}
+		return answer(Unknown), changed, nil
 	}
 	return answer(Stale), nil, nil
 }

@@ -37,7 +37,7 @@ func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
 func TestDecide(t *testing.T) {
 	t.Parallel()
 	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
-	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none, Reach{}}}}
+	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none, Reach{}, false}}}
 	ask := func(b Binding, to Digest, from ...Digest) Request {
 		return Request{cluster, b, from, to, none, Reach{}}
 	}
@@ -66,7 +66,7 @@ func TestDecide(t *testing.T) {
 		if err != nil || answer.Verdict != c.want || answer.Notary != state.ID || (changed != nil) != c.changes {
 			t.Errorf("%s: %+v, %+v, %v", name, answer, changed, err)
 		}
-		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, none, Reach{}}) {
+		if changed != nil && *changed != (Record{c.request.Binding.Record, cluster, "a", c.request.To, none, Reach{}, false}) {
 			t.Errorf("%s: it would keep %+v", name, changed)
 		}
 	}
@@ -83,7 +83,7 @@ func TestDecide(t *testing.T) {
 
 func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 	t.Parallel()
-	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2), reach(1, 9, 4)}, Answer{Stale, ID{2}, 7}
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2), reach(1, 9, 4)}, Answer{Stale, ID{2}, 7, false}
 	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
 		t.Errorf("%+v, %v", got, err)
 	}
@@ -95,7 +95,7 @@ func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(Request{From: make([]Digest, MaxFrom)}.Append(nil))
 	f.Add(Request{From: make([]Digest, MaxFrom+1)}.Append(nil))
-	f.Add(Answer{Recorded, ID{1}, 2}.Append(nil))
+	f.Add(Answer{Recorded, ID{1}, 2, true}.Append(nil))
 	f.Add(Answer{}.Append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		if r, err := ParseRequest(raw); err == nil && (len(r.From) > MaxFrom || !bytes.Equal(r.Append(nil), raw)) {
@@ -108,7 +108,7 @@ func FuzzParse(f *testing.F) {
 }
 
 func reach(key byte, end, contested verify.Slot) Reach {
-	return Reach{[4]byte{key}, position.Position{Slot: end}, position.Position{Slot: contested}}
+	return Reach{[4]byte{key}, position.Position{Slot: end}, position.Position{Slot: contested}, false}
 }
 
 func TestANotaryNamesAKeyOnlyIfNoOtherRecordOfItsVoterHasComeAsFar(t *testing.T) {
@@ -137,6 +137,36 @@ func TestAStartKeepsTheReachAndAVoterThatGivesNoneEndsIt(t *testing.T) {
 	for given, want := range map[Reach]Reach{SameReach: reach(1, 9, 4), {}: {}} {
 		if _, changed, _ := state.Decide("a", Request{Binding: own, From: []Digest{digest(5, 5)}, To: digest(6, 6), Reach: given}); changed.Reach != want {
 			t.Errorf("%v leaves %v", given, changed.Reach)
+		}
+	}
+}
+
+func TestARecordIsUnbrokenFromAProvenWriteUntilItIsSeenToHaveGoneBack(t *testing.T) {
+	t.Parallel()
+	own, proven := Binding{ID{2}, RecordID{3}}, reach(1, 9, 4)
+	proven.Proven = true
+	state := State{own.Notary, map[RecordID]Record{own.Record: {Voter: "a", Digest: digest(1, 1)}}}
+	for i, step := range []struct {
+		from, to Digest
+		reach    Reach
+		told     bool
+	}{
+		{digest(1, 1), digest(2, 2), reach(1, 9, 4), false},
+		{digest(2, 2), digest(2, 2), SameReach, false},
+		{digest(2, 2), digest(3, 3), proven, false},
+		{digest(3, 3), digest(4, 4), Reach{}, false}, // The fifth release could not read it.
+		{digest(4, 4), digest(5, 5), SameReach, true},
+		{digest(4, 4), digest(4, 4), SameReach, false},
+		{digest(8, 8), digest(9, 9), proven, false},
+		{digest(5, 5), digest(5, 5), SameReach, false},
+	} {
+		request, _ := ParseRequest(Request{Binding: own, From: []Digest{step.from}, To: step.to, Reach: step.reach}.Append(nil))
+		answer, changed, _ := state.Decide("a", request)
+		if changed != nil {
+			state.Records[own.Record] = *changed
+		}
+		if got, err := ParseAnswer(answer.Append(nil)); err != nil || got.Unbroken != step.told {
+			t.Errorf("step %d: %+v, %v", i, got, err)
 		}
 	}
 }

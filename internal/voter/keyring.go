@@ -26,7 +26,7 @@ const (
 	boundVersion = 2
 )
 
-// signingKey is bound to one notary's record, or to none, from its making on (R16).
+// signingKey is bound to one notary's record for life, or to none until its voter has a notary (R16).
 type signingKey struct {
 	private ed25519.PrivateKey
 	binding notary.Binding
@@ -197,6 +197,20 @@ func (k *keyring) add(binding notary.Binding) (verify.PublicKey, error) {
 	k.changing.Lock()
 	defer k.changing.Unlock()
 	return verify.PublicKeyOf(key), k.save(append(k.all(), signingKey{key, binding}))
+}
+
+// bindFirst binds every key to a record, unless one of them has a record already.
+func (k *keyring) bindFirst(binding notary.Binding) error {
+	k.changing.Lock()
+	defer k.changing.Unlock()
+	keys := k.all()
+	for i := range keys {
+		if keys[i].binding != (notary.Binding{}) {
+			return nil
+		}
+		keys[i].binding = binding
+	}
+	return k.save(keys)
 }
 
 // prune erases the keys that a durable history has superseded (R8). It also writes a file again that was removed or replaced.

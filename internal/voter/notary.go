@@ -36,7 +36,7 @@ func BindFirstKey(fsys disk.FS, dataDir string, binding notary.Binding) error {
 	if len(k.keys) != 1 || k.keys[0].binding != (notary.Binding{}) {
 		return errors.New("only the one key of a voter that has never run can be bound to a notary")
 	}
-	return k.save([]signingKey{{k.keys[0].private, binding}})
+	return k.bindFirst(binding)
 }
 
 // errStale ends a session whose notary has recorded a write that it lacks.
@@ -45,11 +45,16 @@ var errStale = errors.New("this voter's notary has recorded votes that it lacks"
 // askNotary is a start's first call. It returns the record to go on with and what its notary says of it, or 0 if the voter goes on without one.
 func (s *session) askNotary(ctx context.Context, last rollback.Stamp, left rollback.Left, history *verify.History) (rollback.Notarised, notary.Verdict, error) {
 	v := s.voter
+	if first := v.notary.firstRecord(); first != (notary.Binding{}) && v.marked.Load() {
+		if err := v.whileFull(ctx, func() error { return v.keys.bindFirst(first) }); err != nil {
+			return rollback.Notarised{}, 0, err
+		}
+	}
 	records := v.keys.ring().Records(last, history)
 	for _, binding := range records {
 		v.record.Store(&binding)
 		if binding == (notary.Binding{}) {
-			if v.marked.Load() || len(records) == 1 && !v.notary.appointed() && !v.logListsNotary() {
+			if len(records) == 1 && !v.notary.appointed() && !v.logListsNotary() {
 				return rollback.Notarised{}, 0, nil
 			}
 			continue
@@ -59,9 +64,9 @@ func (s *session) askNotary(ctx context.Context, last rollback.Stamp, left rollb
 			return rollback.Notarised{}, 0, err
 		}
 		request := rollback.StartRequest(v.cluster(), binding, last)
-		verdict, err := v.askAtStart(ctx, request)
-		if verdict != notary.Unknown {
-			return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, err
+		answer, err := v.askAtStart(ctx, request)
+		if answer.Verdict != notary.Unknown {
+			return rollback.Notarised{Binding: binding, Digest: request.To, Unbroken: answer.Unbroken}, answer.Verdict, err
 		}
 		left = left.With(request)
 		if err := v.saveLeft(ctx, left); err != nil {
@@ -71,12 +76,12 @@ func (s *session) askNotary(ctx context.Context, last rollback.Stamp, left rollb
 	return rollback.Notarised{}, notary.Unknown, nil
 }
 
-func (v *Voter) askAtStart(ctx context.Context, request notary.Request) (notary.Verdict, error) {
+func (v *Voter) askAtStart(ctx context.Context, request notary.Request) (notary.Answer, error) {
 	answer, err := v.notary.call(ctx, request)
 	if err == nil && answer.Verdict == notary.Stale {
 		v.cfg.Logger.Error("this voter's notary has recorded votes that its data folder lacks, so it has lost data", "folder", v.cfg.Dir, "syncs", request.To.Syncs, "recorded", answer.Syncs)
 	}
-	return answer.Verdict, err
+	return answer, err
 }
 
 // logListsNotary reports that this voter has had a notary, which a wiped or restored disk may not know. It then needs one.
@@ -98,7 +103,7 @@ func (v *Voter) openRecord(ctx context.Context, id notary.RecordID, call func(co
 // keepNotarising has the notary record each finished sync. The store's own note of that sync overlaps the call, and the next sync overlaps both.
 func (s *session) keepNotarising(ctx context.Context) error {
 	if !s.notarised {
-		return s.awaitFirstNotary(ctx)
+		s.endIfWithoutItsNotary() // It may have been given one as it started.
 	}
 	for {
 		var request notary.Request

@@ -17,7 +17,23 @@ var errNextNotary = fmt.Errorf("%w: the log has come to its next notary", ErrRel
 // SetNotary gives a running voter its way to its notary. If that does not know Record, the voter gives up its key, and is unproven
 // until it is readmitted. So a caller that leads to a new notary must lead to the old one for that record, unless MayGiveUpKey.
 // The caller must first make sure that the next start has it in its Config, and that the log is under rules 4.
-func (v *Voter) SetNotary(caller notary.Caller) { v.notary.set(caller) }
+func (v *Voter) SetNotary(caller notary.Caller) {
+	v.notary.set(caller)
+	if s := v.session.Load(); s != nil {
+		s.endIfWithoutItsNotary()
+	}
+}
+
+// OpenFirstRecord comes before the first SetNotary, so that a proven voter keeps its key. That record is then its Record.
+func (v *Voter) OpenFirstRecord(ctx context.Context, first notary.Caller) (notary.Binding, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTime)
+	defer cancel()
+	binding, err := v.openRecord(ctx, newRecordID(), first.Call)
+	if err == nil {
+		v.notary.prepare(binding)
+	}
+	return binding, err
+}
 
 // Record is the one that this voter uses, or that its start asks about. It is zero with no notary.
 func (v *Voter) Record() notary.Binding { return *v.record.Load() }
@@ -79,16 +95,14 @@ func (s *session) endIfOutgrown() {
 	}
 }
 
-// endIfWithoutListedNotary follows each block, by whichever way it came. An unproven core might otherwise ask for a key that no notary follows.
-func (s *session) endIfWithoutListedNotary() {
-	if s.notarised || !s.voter.logListsNotary() {
+// endIfWithoutItsNotary ends a session that has no notary once the voter is given one, or its log lists one.
+func (s *session) endIfWithoutItsNotary() {
+	if s.notarised || !s.voter.notary.appointed() && !s.voter.logListsNotary() {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.core.Disk().Proven && !s.core.Outgrown() {
-		s.outgrow()
-	}
+	s.outgrow()
 }
 
 // outgrow silences the core at once. It needs the session's lock.
@@ -98,25 +112,15 @@ func (s *session) outgrow() {
 	wait.Nudge(s.nudges)
 }
 
-// awaitFirstNotary ends a session that has no notary once the voter is given one, if it has no proven key to keep.
-func (s *session) awaitFirstNotary(ctx context.Context) error {
-	for !s.voter.notary.appointed() || s.disk().Proven {
-		if !wait.Sleep(ctx, watchEvery) {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w: %s", ErrReload, rollback.CauseNewNotary)
-}
-
 // MayGiveUpKey returns ErrQuorum unless this voter would be readmitted with no operator: by two peers that carry the log,
-// or on its mark beside two that are vouched for (R17).
+// or by two that are assured (R17).
 func (v *Voter) MayGiveUpKey() error {
 	r := v.Status().Report
 	if r.Seat < 0 {
 		return nil // It is a candidate, or already waits for a notary, so no quorum has it to lose.
 	}
 	for i, seat := range r.Seats {
-		if !r.Marked || i != r.Seat && (!seat.Vouched || seat.Lost || seat.SyncTime >= consensus.StuckSync) {
+		if i != r.Seat && (!seat.Assured || seat.SyncTime >= consensus.StuckSync) {
 			return checkSigning(r, r.Membership.Seats[r.Seat].Name)
 		}
 	}

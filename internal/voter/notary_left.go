@@ -38,11 +38,11 @@ func (v *Voter) askAboutLeft(ctx context.Context) error {
 		return err
 	}
 	for _, request := range left {
-		verdict, err := v.askAtStart(ctx, request)
+		answer, err := v.askAtStart(ctx, request)
 		if err != nil {
 			return err
 		}
-		if verdict == notary.Stale {
+		if answer.Verdict == notary.Stale {
 			if err := v.forfeit(ctx); err != nil {
 				return err
 			}

@@ -34,6 +34,7 @@ type notaryLine struct {
 	latency time.Duration
 	err     error
 	shown   verify.Certificate // the newest from any caller so far
+	first   notary.Binding     // the record that was opened before the first caller was set
 }
 
 func (l *notaryLine) set(caller notary.Caller) {
@@ -49,6 +50,24 @@ func (l *notaryLine) appointed() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.caller != nil
+}
+
+func (l *notaryLine) prepare(first notary.Binding) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.caller == nil {
+		l.first = first
+	}
+}
+
+// firstRecord is zero until there is a caller.
+func (l *notaryLine) firstRecord() notary.Binding {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.caller == nil {
+		return notary.Binding{}
+	}
+	return l.first
 }
 
 // certified is the newest certificate that a notary has shown, or zero. To replace that notary does not end its veto.

@@ -191,5 +191,7 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 
 // mayStartUnattended reports that nothing that this voter has heard rules out R17.
 func mayStartUnattended(r consensus.Report) bool {
-	return !slices.ContainsFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return seat.Heard && !seat.Vouched })
+	unassured := slices.DeleteFunc(slices.Clone(r.Seats[:]), func(seat consensus.SeatReport) bool { return !seat.Heard || seat.Assured })
+	return len(unassured) == 1 && unassured[0].HasNotary && !slices.ContainsFunc(r.Seats[:], func(seat consensus.SeatReport) bool { return !seat.Heard }) ||
+		!slices.ContainsFunc(unassured, func(seat consensus.SeatReport) bool { return !seat.Vouched })
 }

@@ -13,7 +13,7 @@
 //	ring.go                  the same, while a voter changes its notary (R16)
 //	left_records.go          the same, if a notary first answered from the wrong folder (R16)
 //	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
-//	unbroken_watch.go        the same beside a notary that is lost, if its voter has gone back with its memory (R17)
+//	assured_disk.go          the same, if two voters' marks or notaries have outlasted the fault (R17)
 //	lost_disk.go             the same beside a disk that is lost, if its notary knows more (R17)
 //
 // Its invariants:
@@ -65,7 +65,7 @@ type Word struct {
 	Echoed     uint64 // the run of this voter that it has heard
 
 	HasNotary, Vouched, Lost bool
-	Marked                   bool // and not Vouched
+	Assured                  bool // and not proven
 	Held                     position.Position
 }
 
@@ -83,7 +83,6 @@ type Guard struct {
 	counts   counts
 	wait     witnessWait
 	muster   muster
-	watch    watch
 	record   record
 	reached  notary.Reach
 	foreseen verify.Membership

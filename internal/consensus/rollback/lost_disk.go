@@ -29,7 +29,7 @@ func (g *Guard) reach() notary.Reach {
 	r := g.reached
 	r.End = position.Latest(r.End, g.voter.Next())
 	if g.Vouched() {
-		r.KeyID = verify.KeyID(g.voter.Seat(), g.listed(g.voter.Seat()))
+		r.KeyID, r.Proven = verify.KeyID(g.voter.Seat(), g.listed(g.voter.Seat())), g.proven()
 	}
 	return r
 }
@@ -41,6 +41,13 @@ func (g *Guard) Foresee(m verify.Membership) {
 	}
 }
 
+func (g *Guard) newestMembers() *verify.Membership {
+	if g.foreseen.Epoch > g.voter.Members().Epoch {
+		return &g.foreseen
+	}
+	return g.voter.Members()
+}
+
 // Loss is how a voter that has lost its disk stands in an unattended start.
 type Loss int
 
@@ -48,7 +55,7 @@ type Loss int
 const (
 	// LossUnweighed: there is no loss, or the peers could not start beside it, or need not.
 	LossUnweighed Loss = iota
-	// LossCovered: both peers are vouched for, and their disks hold every slot that the lost one had a part in.
+	// LossCovered: both peers are assured, or they are vouched for and their disks hold every slot that the lost one had a part in.
 	LossCovered
 	// LossUncovered: the lost disk had a part in a slot that they do not hold. One of them may have given a receipt for it, and gone back.
 	LossUncovered
@@ -63,10 +70,7 @@ func (g *Guard) WeighLoss() Loss {
 	if !g.HasNotary() || !g.seated() || g.proven() || !g.Lost() {
 		return LossUnweighed
 	}
-	members, me := g.voter.Members(), g.voter.Seat()
-	if g.foreseen.Epoch > members.Epoch {
-		members = &g.foreseen
-	}
+	members, me := g.newestMembers(), g.voter.Seat()
 	certified, held, proven := g.voter.Next(), g.voter.Next(), 0
 	for _, seat := range g.peers() {
 		word, fresh := g.voter.Word(seat)
@@ -79,6 +83,8 @@ func (g *Guard) WeighLoss() Loss {
 	switch lost, listed := g.record.Reach, members.Seats[me].Key; {
 	case proven == 2: // They readmit it.
 		return LossUnweighed
+	case g.peersAssured():
+		return LossCovered
 	case lost.KeyID != verify.KeyID(me, listed) || slices.Contains(g.voter.Keys(), listed):
 		return LossUnrecorded
 	case held.Before(lost.End) || certified.Before(lost.Contested):

@@ -15,11 +15,12 @@ import (
 
 // Notarised is what a start knows once its notary has answered. It is zero for a voter with no notary.
 type Notarised struct {
-	Binding notary.Binding
-	Digest  notary.Digest      // what the record holds
-	Unbound []verify.PublicKey // the disk's keys that are bound to another record, or to none
-	Reach   notary.Reach       // of this voter's earlier processes, from the notary's introduction
-	Later   []verify.PublicKey // those of them whose records are newer
+	Binding  notary.Binding
+	Digest   notary.Digest      // what the record holds
+	Unbroken bool               // as in its answer
+	Unbound  []verify.PublicKey // the disk's keys that are bound to another record, or to none
+	Reach    notary.Reach       // of this voter's earlier processes, from the notary's introduction
+	Later    []verify.PublicKey // those of them whose records are newer
 }
 
 // Claim is a stamp's part in this: the record is at one of From or at To, unless another disk has moved it.

@@ -15,6 +15,9 @@ import (
 //
 // Nothing is said under the next key before step 3, so its record is untouched until then, and takes one first start, as a new
 // cluster's does. After a crash at any step, the listed key's own record therefore vouches for the disk.
+//
+// A voter that knows of a notary says nothing that no record holds, or a snapshot of it could. So before it is given its first one it opens
+// a record there. It then stops, binds its keys to that, and takes these steps toward a second record. A start with no such record gives its key up.
 
 // Key is a signing key, with the record that it is bound to for life. With no notary that is zero.
 type Key struct {

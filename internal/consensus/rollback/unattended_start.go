@@ -71,24 +71,22 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 // MayStartUnattended returns the keys of three processes that may make their own permit: fewer than two are proven,
 // all three are accounted for and have answered this one, and witnesses have had their time and show no veto.
 // Two would not do: one may have gone back with its notary, and the other have been away since. Only the third, or its notary, could show that.
-// If that notary has lost its record, the third's mark speaks for it, if the one voter that is proven Watches it.
+// If two are Assured, neither has gone back, and the third need not be accounted for.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 	if !g.HasNotary() || !g.over(g.muster.until) {
 		return keys, false
 	}
 	keys[g.voter.Seat()] = g.voter.Key()
-	proven, vouched := count(g.proven()), count(g.AccountedFor())
-	marked := g.Marked() && !g.Vouched()
+	proven, vouched, assured := count(g.proven()), count(g.AccountedFor()), count(g.Assured())
 	for _, seat := range g.peers() {
 		word, fresh := g.voter.Word(seat)
 		if !fresh || !word.HasNotary || word.Echoed != g.marks.run {
 			return keys, false
 		}
 		keys[seat], proven, vouched = word.Key, proven+count(word.Key == g.listed(seat)), vouched+count(word.Vouched)
-		marked = marked || word.Marked && (!g.proven() || g.Watches(seat))
+		assured += count(g.assures(seat))
 	}
-	marked = marked && proven == 1
-	return keys, proven < 2 && vouched+count(marked) == seats && g.Veto() == nil
+	return keys, proven < 2 && (vouched == seats || assured >= 2 && !g.Lost()) && g.Veto() == nil
 }
 
 func count(b bool) int {

@@ -30,7 +30,6 @@ func newWitnessWait() witnessWait {
 func (g *Guard) Tick() {
 	g.expireWait()
 	g.countMuster()
-	g.keepWatch()
 	w, long := &g.wait, g.timing.WitnessWait()
 	if g.voter.Standstill() <= long {
 		return

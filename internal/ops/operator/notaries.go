@@ -109,13 +109,14 @@ func (c *Cluster) notaryAt(address, name string) Node {
 	return Node{}
 }
 
-// resumesItself reports whether unproven voters need no operator: all three answer, and are vouched for or still wait for their notaries.
-// For one of them its mark will do.
+// resumesItself reports whether unproven voters need no operator: all three answer, and all are vouched for or two are assured.
+// One that still waits for its notary may yet be vouched for.
 func (c *Cluster) resumesItself() bool {
-	doubted := slices.DeleteFunc(slices.Clone(c.Voters), func(n Node) bool {
-		return n.notary().GetVouches() || n.notary() != nil && (n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0)
+	vouched := c.countVoters(func(n Node) bool {
+		return n.notary().GetVouches() || n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0
 	})
-	return len(doubted) == 0 || len(doubted) == 1 && doubted[0].notary().GetMarked() && doubted[0].watchedAmong(c.Voters) && len(doubted[0].notary().GetBoundTo()) > 0
+	assured := c.countVoters(func(n Node) bool { return n.notary().GetAssured() })
+	return !slices.ContainsFunc(c.Voters, func(n Node) bool { return n.notary() == nil }) && (vouched == len(c.Voters) || assured >= 2)
 }
 
 // hearNotaries returns the certificates that the notaries keep, by their own word and by their voters'.

@@ -1,8 +1,6 @@
 package operator_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"tally/internal/testing/kit/testcluster"
@@ -12,7 +10,7 @@ func replaceNotary(seat string, next *testcluster.Node, flags ...string) []strin
 	return append([]string{"notary", "replace", seat, "--with", next.Address}, flags...)
 }
 
-// Voter c cannot be admitted without b. Only b's mark can speak for its disk, and only while a has heard it all along.
+// Voter c cannot be admitted without b. Nothing speaks for b's disk, so c's notary must have outlasted c's power cut.
 func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 	t.Parallel()
 	for name, mend := range map[string]func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node){
@@ -24,10 +22,13 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			c.MustRun(resume("--without", "b")...)
 			c.MustRun(replaceNotary("b", next)...)
 		},
-		"need a resume once the third has been away": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
-			c.Voters[0].Kill()
-			c.Voters[0].Start()
-			c.AwaitAlarm("a", "no_quorum")
+		"are ended by a new notary after a power cut of all voters": func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			cutPower(t, c.Voters)
+			c.MustRun(replaceNotary("b", next)...)
+		},
+		"need a resume once that voter's region may have been restored": func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			cutPower(t, []*testcluster.Node{c.Voters[2], c.Notaries[2]})
+			c.AwaitAlarm("c", "voter_unproven")
 			c.AwaitFailure(exitUnavailable, replaceNotary("b", next, "--timeout", "2s"), "nothing was changed", "tally resume")
 			c.AwaitFailure(exitUnavailable, resume("--timeout", "2s"), "add --notary")
 			c.MustRun(resume("--notary", "b="+next.Address)...)
@@ -37,12 +38,6 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			t.Parallel()
 			c := startNotarized(t, testcluster.Options{Learners: 1})
 			c.Learners[0].AwaitWitness()
-			c.Await(func() error {
-				if !slices.Contains(c.Voters[0].Status().GetVoter().GetNotary().GetWatches(), "b") {
-					return errors.New("a has only just met b")
-				}
-				return nil
-			})
 			c.Notaries[1].Kill()
 			receipt := mustSave(t, c, "pay Alice", c.Learners...)
 			cutPower(t, c.Voters[2:])

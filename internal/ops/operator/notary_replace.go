@@ -53,7 +53,7 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		}
 		// The voter pauses as it takes its next key. If its notary is silent, it gives up the present one at once.
 		others := slices.DeleteFunc(slices.Clone(cluster.Voters), func(n Node) bool { return n.Seat == seat })
-		if err := syncs.check(others...); err != nil && !restartsOnItsMark(voter, others) && !o.onlyMoved(ctx, voter, address) {
+		if err := syncs.check(others...); err != nil && !standsForNotary(voter, others) && !o.onlyMoved(ctx, voter, address) {
 			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
 				"If the log stands, and all three voters run, name a new notary for each that is lost for good: tally resume --never-restored --notary SEAT=ADDRESS", ErrUnreachable, err)
 		}
@@ -62,17 +62,11 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 	return done, err
 }
 
-// restartsOnItsMark reports that the log stands for want of this voter's notary, and that all three go on by themselves once it has another (R17).
-func restartsOnItsMark(voter Node, others []Node) bool {
-	return voter.notary().GetProblem() != "" && voter.notary().GetMarked() &&
+// standsForNotary reports that the log stands for want of this voter's notary, and that all three go on by themselves once it has another (R17).
+func standsForNotary(voter Node, others []Node) bool {
+	return voter.notary().GetProblem() != "" &&
 		slices.ContainsFunc(others, func(n Node) bool { return !n.Status.GetVoter().GetProven() }) &&
-		voter.watchedAmong(others) &&
-		!slices.ContainsFunc(others, func(n Node) bool { return !n.notary().GetVouches() || n.notary().GetProblem() != "" })
-}
-
-// watchedAmong reports that a proven voter has heard this one all along, and so would know if it had gone back with its mark.
-func (n Node) watchedAmong(voters []Node) bool {
-	return slices.ContainsFunc(voters, func(peer Node) bool { return slices.Contains(peer.notary().GetWatches(), n.Seat) })
+		!slices.ContainsFunc(others, func(n Node) bool { return !n.notary().GetAssured() || n.notary().GetProblem() != "" })
 }
 
 // onlyMoved reports whether the notary at an address is the one that a voter's key is bound to, and no longer answers where it was.

@@ -5,6 +5,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
+	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -14,6 +15,7 @@ type disk struct {
 	writes  []write
 	synced  int
 	keys    []verify.PublicKey
+	first   notary.Binding // of those keys that were made with none
 	home    *rollback.Home
 	trail   rollback.Trail
 	left    rollback.Left

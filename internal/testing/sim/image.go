@@ -31,7 +31,7 @@ const unreadFor = 3 * ms
 
 // mayTakeImage leaves out what notaries promise nothing of: a voter that has none, or whose notary has gone back.
 func (m *machine) mayTakeImage() bool {
-	return m.notary != nil && !m.awaitsFirstNotary() && !m.twin && !m.notaryWentBack
+	return m.notary != nil && !m.twin && !m.notaryWentBack
 }
 
 func (m *machine) takeImage() *image {

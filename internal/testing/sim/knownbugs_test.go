@@ -3,7 +3,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -42,38 +41,5 @@ func TestTheLogGoesOnAfterAVoterLivesOneMomentTwice(t *testing.T) {
 				knownbugs.Show(t, "nothing is saved after %s went back by %v:\n%s", m.identity, life, s.describe())
 			}
 		}
-	}
-}
-
-// The third voter is cut off for less than the silence that would end its watch.
-func TestAMarkThatWentBackInAShortSilenceStartsNoSecondHistory(t *testing.T) {
-	s := newNotarised(t)
-	s.net.streams = nil
-	marked, restored := s.machines[b], s.machines[c]
-	s.link(a, b, cut)
-	s.link(a, c, cut)
-	s.pass(100 * ms)
-	memory, backup, records := marked.takeImage(), restored.disk.copy(), maps.Clone(restored.notary.Records)
-	from := s.now
-	if s.pass(1200 * ms); marked.placedAt <= from {
-		t.Fatal("the two voters saved nothing")
-	}
-	s.link(b, c, cut)
-	restored.halt()
-	marked.notary.gone = true
-	s.pass(100 * ms) // until no message of their first lives is under way
-
-	marked.revertTo(memory, true)
-	restored.disk, restored.notary.Records, restored.whole, restored.notaryWentBack = backup, records, nil, true
-	restored.reboot()
-	switchOn(restored)
-	s.link(a, b, 12*ms)
-	s.link(a, c, 22*ms)
-	s.link(b, c, 28*ms)
-	s.wantStandstill(3 * time.Second)
-	s.replaceNotary(marked)
-	s.pass(8 * time.Second)
-	if s.truth.checkCertificates(); s.result.Promise != "" {
-		knownbugs.Show(t, "%s is broken %s", s.result.Promise, s.result.Detail)
 	}
 }

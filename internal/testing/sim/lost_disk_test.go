@@ -25,7 +25,7 @@ func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {
 			old := s.machines[c].disk.copy()
 			s.pass(time.Second)
 			s.haltAll()
-			s.cutPower(nil)
+			s.cutAllPower(nil)
 			s.machines[c].harm()
 			want.harm(s, old)
 			if switchOn(s.machines...); want.starts {
@@ -48,7 +48,7 @@ func TestALostDisksNotaryKnowsOfItsLastVote(t *testing.T) {
 		restore := s.copyRegion(s.machines[back])
 		s.runUntil(s.now+5*time.Second, decided)
 		s.haltAll()
-		s.cutPower(nil)
+		s.cutAllPower(nil)
 		s.link(third, back, 20*ms)
 		s.link(third, lost, 20*ms)
 		restore()
@@ -79,7 +79,7 @@ func TestAnUnattendedStartDoesNotWaitForAVoterToCatchUp(t *testing.T) {
 	s.machines[c].halt()
 	s.pass(3 * time.Second)
 	s.haltAll()
-	s.cutPower(nil)
+	s.cutAllPower(nil)
 	s.noFeed = true
 	switchOn(s.machines...)
 	s.noFeed, s.machines[c].fetching = false, true // Its feed brings nothing for now.
@@ -91,10 +91,10 @@ func TestAnUnattendedStartDoesNotWaitForAVoterToCatchUp(t *testing.T) {
 func TestAnUnattendedStartDoesNotWaitForAnEmptyDiskToReachItsLastKey(t *testing.T) {
 	t.Parallel()
 	s := newNotarised(t)
-	s.cutPower(nil)
+	s.cutAllPower(nil)
 	s.wantReceipts(3*time.Second, s.machines...)
 	s.haltAll()
-	s.cutPower(nil)
+	s.cutAllPower(nil)
 	wiped := s.machines[c]
 	wiped.disk, s.noFeed = disk{}, true
 	switchOn(s.machines...)
@@ -112,7 +112,7 @@ func TestTheLoneVotesOfAnIdleLeaderAreNoLoss(t *testing.T) {
 	s.machines[c].halt()
 	s.pass(time.Second)
 	s.haltAll()
-	s.cutPower(nil)
+	s.cutAllPower(nil)
 	s.machines[a].disk, s.pace = disk{}, 20*ms
 	switchOn(s.machines...)
 	s.wantReceipts(5*time.Second, s.machines...)

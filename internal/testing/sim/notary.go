@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"tally/verify"
 )
 
-// notaryHost runs the product's own rules. It makes each record durable at once, so a restart is only time down.
+// notaryHost runs the product's own rules. It makes each record durable at once.
 type notaryHost struct {
 	notary.State
 	latency   time.Duration // the most that chance adds to a trip each way
@@ -41,6 +42,18 @@ func (w *world) foundNotaries() {
 
 func (n *notaryHost) up(w *world) bool { return !n.gone && w.now >= n.downUntil }
 
+// stored is what its disk holds, and so what a start finds.
+func (n *notaryHost) stored() notary.State {
+	state := notary.State{ID: n.ID, Records: maps.Clone(n.Records)}
+	for id, record := range state.Records {
+		record.Unbroken = false
+		state.Records[id] = record
+	}
+	return state
+}
+
+func (n *notaryHost) restart() { n.State = n.stored() }
+
 func (n *notaryHost) decide(voter string, r notary.Request) notary.Answer {
 	answer, changed, err := n.Decide(voter, must(notary.ParseRequest(r.Append(nil))))
 	must(0, err)
@@ -52,7 +65,7 @@ func (n *notaryHost) decide(voter string, r notary.Request) notary.Answer {
 
 func (m *machine) ring() (ring rollback.Ring) {
 	for _, key := range m.disk.keys {
-		ring = append(ring, rollback.Key{Public: key, Binding: m.w.bindings[key]})
+		ring = append(ring, rollback.Key{Public: key, Binding: cmp.Or(m.w.bindings[key], m.disk.first)})
 	}
 	return ring
 }
@@ -65,10 +78,10 @@ func (m *machine) firstRequest() notary.Request {
 }
 
 // askNotary is a start's first call.
-func (m *machine) askNotary(stamp rollback.Stamp, found rollback.Standing, history *verify.History) (n rollback.Notarised, _ notary.Verdict, answered bool) {
+func (m *machine) askNotary(stamp rollback.Stamp, history *verify.History) (n rollback.Notarised, _ notary.Verdict, answered bool) {
 	for _, binding := range m.ring().Records(stamp, history) {
 		if binding == (notary.Binding{}) {
-			if m.notary == nil || found.Proven(history) {
+			if m.notary == nil {
 				return n, 0, true
 			}
 			continue
@@ -77,12 +90,13 @@ func (m *machine) askNotary(stamp rollback.Stamp, found rollback.Standing, histo
 			return n, 0, false
 		}
 		request := rollback.StartRequest(m.w.truth.genesis.ID(), binding, stamp)
-		verdict := m.keeper(binding).decide(m.identity, request).Verdict
+		answer := m.keeper(binding).decide(m.identity, request)
+		verdict := answer.Verdict
 		if verdict == notary.Stale {
 			m.refused("starts refused by a notary", binding)
 		}
 		if verdict != notary.Unknown {
-			return rollback.Notarised{Binding: binding, Digest: request.To}, verdict, true
+			return rollback.Notarised{Binding: binding, Digest: request.To, Unbroken: answer.Unbroken}, verdict, true
 		}
 		m.disk.left = m.disk.left.With(request)
 	}
@@ -188,6 +202,9 @@ func (w *world) stopNotary(m *machine) {
 	if m.notary != nil {
 		w.note("notaries stopped", m.identity)
 		m.notary.downUntil = w.now + pick(w, 10*ms, 50*ms, 300*ms)
+		if w.oneIn(2) {
+			m.notary.restart()
+		}
 	}
 }
 
@@ -213,7 +230,7 @@ func (w *world) misplaceNotary(m *machine) {
 		return
 	}
 	w.note("notaries on the wrong folder", m.identity)
-	state := notary.State{ID: n.ID, Records: maps.Clone(n.Records)}
+	state := n.stored()
 	w.emptyNotary(m)
 	n.misplaced = true
 	w.after(w.upTo(200*ms), func() {
@@ -246,7 +263,7 @@ func (w *world) restoreNotary(m *machine) {
 	if n == nil || m.twin || w.faults.unlimited() {
 		return
 	}
-	state, copied := notary.State{ID: n.ID, Records: maps.Clone(n.Records)}, m.disk.torn(w)
+	state, copied := n.stored(), m.disk.torn(w)
 	w.after(w.upTo(200*ms), func() {
 		if w.calm || m.notary != n || m.standby.mark != nil || !w.mayLose(m) {
 			return
@@ -292,28 +309,29 @@ func (w *world) forget(n *notaryHost) {
 }
 
 // needsOperator is false while the voters must go on by themselves: all three are there with notaries, and a fault has destroyed
-// the data of none that is not vouched for, or only the notary's of one that still has its mark, and that a peer has heard all along.
+// the data of none that is not vouched for. Of one it may have, if both others are proven or their notaries have run ever since they were.
 func (w *world) needsOperator() bool {
-	var bereft []*machine
+	bereft, assured := 0, 0
 	for _, seat := range w.newestMembers().Seats {
-		i := slices.IndexFunc(w.machines, func(m *machine) bool { return m.identity == seat.Identity })
-		m, binding := w.machines[i], w.bindings[seat.Key]
-		if m.off || binding == (notary.Binding{}) {
+		m := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m.identity == seat.Identity })]
+		binding := cmp.Or(w.bindings[seat.Key], m.disk.first)
+		switch {
+		case m.off || binding == notary.Binding{}:
 			return true
-		}
-		if m.process != nil && !m.vouched() && (m.harmed || slices.Contains(w.forgotten, binding.Record)) {
-			bereft = append(bereft, m)
+		case m.process == nil:
+			assured++
+		case m.ownSeat().Vouched:
+			assured += count(m.ownSeat().Assured)
+		case m.harmed && !slices.Contains(m.unharmed, binding.Record) || slices.Contains(w.forgotten, binding.Record):
+			bereft++
 		}
 	}
-	return len(bereft) > 1 || len(bereft) == 1 && !bereft[0].markedAndWatched()
+	return bereft > 0 && assured < 2
 }
 
-func (m *machine) markedAndWatched() bool {
-	r := m.core.Report()
-	return r.Marked && slices.ContainsFunc(m.w.machines, func(o *machine) bool { return o.process != nil && o.core.Report().Seats[r.Seat].Watched })
-}
-
-func (m *machine) vouched() bool {
-	r := m.core.Report()
-	return r.State != consensus.StateDisplaced && r.Seat >= 0 && r.Seats[r.Seat].Vouched
+func (m *machine) ownSeat() (seat consensus.SeatReport) {
+	if r := m.core.Report(); r.State != consensus.StateDisplaced && r.Seat >= 0 {
+		seat = r.Seats[r.Seat]
+	}
+	return seat
 }

@@ -23,14 +23,6 @@ func (m *machine) keeper(binding notary.Binding) *notaryHost {
 	return m.notary
 }
 
-// awaitsFirstNotary reports that a voter may still vote under a key from before it had one.
-func (m *machine) awaitsFirstNotary() bool {
-	if m.process != nil {
-		return m.binding == notary.Binding{}
-	}
-	return m.mark != nil && slices.Contains(m.ring(), rollback.Key{Public: m.mark.Key})
-}
-
 // changeNotary is tally notary replace beside a notary that answers, or for a voter that has none. It takes no turn, and waits for no peer.
 func (w *world) changeNotary(m *machine) {
 	if m.twin || !m.running() || m.keeper(m.binding) != m.notary {
@@ -41,8 +33,12 @@ func (w *world) changeNotary(m *machine) {
 		return
 	}
 	w.note("notaries changed", m.identity)
+	first := m.notary == nil
 	m.former, m.notary = former{m.notary, m.binding}, w.newNotary()
 	next := m.notary
+	if first && !m.bindFirst() {
+		return
+	}
 	w.every(10*ms, func() bool {
 		if m.running() && m.notary == next && m.binding == m.former.binding {
 			m.askForNextKey()
@@ -51,13 +47,20 @@ func (w *world) changeNotary(m *machine) {
 	})
 }
 
+// bindFirst ends the core of a voter that is given its first notary, and reports whether it keeps its key. It may die before it has bound that.
+func (m *machine) bindFirst() bool {
+	keeps := m.core.Disk().Proven && (m.w.calm || !m.w.oneIn(4))
+	if keeps {
+		m.disk.first = m.openRecord()
+		m.former = former{m.notary, m.disk.first}
+	}
+	m.crash()
+	return keeps
+}
+
 // askForNextKey takes the first two steps of a change of notary.
 func (m *machine) askForNextKey() {
 	w := m.w
-	if m.binding == (notary.Binding{}) && !m.core.Disk().Proven { // It has no key to keep.
-		m.crash()
-		return
-	}
 	if !m.core.MayRekey() || !m.notary.up(w) {
 		return
 	}
@@ -76,7 +79,7 @@ func (m *machine) askForNextKey() {
 
 func (m *machine) pendingKey() rollback.Key {
 	key := m.core.PendingKey()
-	return rollback.Key{Public: key, Binding: m.w.bindings[key]}
+	return rollback.Key{Public: key, Binding: m.ring().BindingOf(key)}
 }
 
 func (m *machine) makeKey(binding notary.Binding) rollback.Key {

@@ -67,35 +67,27 @@ func TestACopyFromAmidAChangeOfNotaryIsRefused(t *testing.T) {
 	}
 }
 
-func TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark(t *testing.T) {
+func TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused(t *testing.T) {
 	t.Parallel()
-	nothing := func(*bench) {}
-	for name, then := range map[string]struct {
-		before, after func(*bench) // the notary's replacement
-		goesOn        bool
-	}{
-		"it restarts":           {nothing, func(s *bench) { s.machines[b].crash() }, true},
-		"it is rebooted":        {nothing, func(s *bench) { s.reboot(s.machines[b]) }, false},
-		"it is long silent":     {func(s *bench) { s.machines[b].pausedUntil = s.now + 2500*ms }, nothing, false},
-		"the third restarts":    {func(s *bench) { s.machines[a].crash() }, nothing, false},
-		"the third is rebooted": {func(s *bench) { s.reboot(s.machines[a]) }, nothing, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newNotarised(t)
-			s.machines[b].notary.gone = true
-			s.pass(time.Second)
-			s.reboot(s.machines[c])
-			s.wantStandstill(3 * time.Second)
-			stood := s.report(a).Term // What was decided before may still be certified.
-			then.before(s)
-			s.replaceNotary(s.machines[b])
-			s.pass(500 * ms)
-			if then.after(s); then.goesOn {
-				s.wantReceipts(3*time.Second, s.machines...)
-			} else if s.pass(8 * time.Second); s.report(a).Term != stood {
-				t.Errorf("the log has gone on:\n%s", s.describe())
-			}
-		})
+	for after := time.Duration(0); after < 400*ms; after += 20 * ms {
+		s := newPacedBench(t, 20*ms, 12*ms, 22*ms, 28*ms)
+		s.machines[c].halt()
+		var images []*image
+		for _, m := range s.machines[:c] {
+			s.changeNotary(m)
+		}
+		s.pass(after)
+		for _, m := range s.machines[:c] {
+			images = append(images, m.takeImage())
+		}
+		s.wantNextNotaries(s.machines[:c]...)
+		s.link(a, b, cut)
+		s.pass(time.Second) // until no message of their first lives is under way
+		for i, m := range s.machines[:c] {
+			m.revertTo(images[i], true)
+		}
+		s.net.streams = nil
+		s.link(a, b, 12*ms)
+		s.wantStandstill(5 * time.Second)
 	}
 }

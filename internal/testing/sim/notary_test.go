@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -211,7 +210,7 @@ func TestTwoNotariesThatForgetVouchForNothingAndCostNoData(t *testing.T) {
 		"emptied":  func(s *bench, m *machine) func() { return func() { s.emptyNotary(m) } },
 		"replaced": func(s *bench, m *machine) func() { return func() { s.replaceNotary(m) } },
 		"restored": func(_ *bench, m *machine) func() {
-			records := maps.Clone(m.notary.Records)
+			records := m.notary.stored().Records
 			return func() { m.notary.Records = records }
 		},
 	} {
@@ -290,7 +289,7 @@ func TestALaterCertificateVetoesAStartOfVotersThatWentBackWithTheirNotaries(t *t
 		s := newNotarised(t)
 		revert, notaries := s.goBack(), []func(){}
 		for _, m := range s.machines {
-			records := maps.Clone(m.notary.Records)
+			records := m.notary.stored().Records
 			notaries = append(notaries, func() { m.notary.Records = records })
 		}
 		s.cutPower(nil)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 // copyRegion returns what reboots a voter, and puts its disk and its notary back to this moment.
 func (s *bench) copyRegion(m *machine) (restore func()) {
-	copied, n, records := m.disk.copy(), m.notary, maps.Clone(m.notary.Records)
+	copied, n, records := m.disk.copy(), m.notary, m.notary.stored().Records
 	return func() {
 		s.reboot(m)
 		m.disk, m.notary, n.Records = copied, n, records
@@ -146,7 +145,7 @@ func TestANotaryThatFirstRanOnTheWrongFolderStillFindsItsVoterOut(t *testing.T) 
 	m := s.machines[a]
 	revert()
 	s.cutPower(nil)
-	sound := notary.State{ID: m.notary.ID, Records: maps.Clone(m.notary.Records)}
+	sound := m.notary.stored()
 	s.emptyNotary(m)
 	if s.pass(time.Second); m.core.Disk().Lost {
 		t.Fatal("it is found out with no notary, so this tests nothing")

@@ -134,8 +134,8 @@ type NotaryLink struct {
 	NextAddress string `protobuf:"bytes,10,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
 	// Whether the voter's continuity mark proves its disk for its listed key, whatever has become of that key's notary.
 	Marked bool `protobuf:"varint,11,opt,name=marked,proto3" json:"marked,omitempty"`
-	// The seats that this voter is proven beside, and has heard all along since their notaries last recorded a write.
-	Watches       []string `protobuf:"bytes,12,rep,name=watches,proto3" json:"watches,omitempty"`
+	// Whether the notary vouches for the voter, and either the voter is proven or the notary has run ever since it was.
+	Assured       bool `protobuf:"varint,13,opt,name=assured,proto3" json:"assured,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -247,11 +247,11 @@ func (x *NotaryLink) GetMarked() bool {
 	return false
 }
 
-func (x *NotaryLink) GetWatches() []string {
+func (x *NotaryLink) GetAssured() bool {
 	if x != nil {
-		return x.Watches
+		return x.Assured
 	}
-	return nil
+	return false
 }
 
 var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
@@ -265,7 +265,7 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\x12!\n" +
 	"\fsync_seconds\x18\x04 \x01(\x01R\vsyncSeconds\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\xe1\x02\n" +
+	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\xe7\x02\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -280,7 +280,7 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\fnext_address\x18\n" +
 	" \x01(\tR\vnextAddress\x12\x16\n" +
 	"\x06marked\x18\v \x01(\bR\x06marked\x12\x18\n" +
-	"\awatches\x18\f \x03(\tR\awatchesB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\aassured\x18\r \x01(\bR\aassuredJ\x04\b\f\x10\rB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_notary_proto_rawDescOnce sync.Once
