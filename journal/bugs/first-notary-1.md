@@ -12,6 +12,7 @@ The simulator takes those snapshots again.
 
 To open the record after the appointment would not do, since a snapshot from between the two would open another.
 
-**Test.** `TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused` in `internal/testing/sim`, and `TestASnapshotFromBeforeAFirstNotarysKeyIsListedIsRefused` in `internal/ops/operator`.
+**Test.** `TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused` in `internal/testing/sim`, and `TestASnapshotFromBeforeAFirstNotarysKeyIsListedIsRefused` in `internal/ops/operator`. Both were seen to fail before, the first with a fork.
+Seed 1298 now draws other faults, so the first test keeps the case.
 
 **Cost.** The voter pauses twice, and its notary keeps one more record. A first notary that comes by the settings, or a crash just after the appointment, needs both peers for a readmission.

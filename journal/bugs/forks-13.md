@@ -6,13 +6,11 @@
 
 **Cause.** The command demanded two voting peers, and an unattended start demanded a notary's word for each disk.
 
-**Fix.** A voter whose notary is gone still has its mark, which shows that its disk has not gone back. One such voter may be the third of an unattended start, beside two that are vouched for, if one of those is proven and [has heard it all along](tylers-1.md). It signs nothing there. The command goes ahead in just that case.
-Its status says so by an empty request for a swap, which the fifth release passes over. Having it claim to be vouched for was tried first, and two such voters then bore each other out.
-The checker's operator keeps its resume for the cases in which the command still refuses.
+**Fix.** The log starts by itself, whatever one seat has lost, if the other two voters are [assured](tylers-1.md). The command goes ahead in that case. Two earlier fixes trusted the third voter's mark, and could fork.
+The checker's operator keeps its resume only for a rebooted voter whose notary has restarted too.
 
-**Test.** `TestALostNotaryAndAnotherVotersPowerCut` in `internal/ops/operator`, and `TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark` in `internal/testing/sim`.
+**Test.** `TestALostNotaryAndAnotherVotersPowerCut` in `internal/ops/operator`, and `TestTwoAssuredVotersStartTheLogWhateverTheThirdHasLost` in `internal/testing/sim`.
 
-**Cost.** A mark goes back with a memory snapshot. So the log can fork if that voter gives a receipt and goes back within 2 s of being heard by the third, its notary is lost, the second voter is restored with its notary, and no witness objects.
-A pause that stops the third voter's clock does not count toward those 2 s.
+**Cost.** See tylers-1. What still takes a resume is part of [sheriffs-2](sheriffs-2.md).
 
 **The checker's seed.** Its schedule depends on timing, and it does not pass reliably. It ran three times with an operator that takes no resume for a lost notary or disk, before the fix of tylers-1. None met this bug. One recovered, and two stopped with a voter restored, or a notary reset, just before a power cut, as in [sheriffs-2](sheriffs-2.md).

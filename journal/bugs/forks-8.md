@@ -7,10 +7,12 @@
 **Cause.** As in [drills-4](drills-4.md). And the command demanded a notary's word for a disk that its own mark still proved.
 
 **Fix.** As there, so a planned change needs no resume. After a reset, the voter's mark goes on naming the key that it has given up, and `--without` takes that in place of the notary's word.
+If that voter was rebooted too, or the notary's host is gone, nothing speaks for its disk. `--without` now goes together with `--notary`, which is the operator's word that the last notary is lost for good, and the refusal names it.
+That is the risk that the earlier remedy took, with an empty stand-in for the lost voter.
 
-**Test.** Those of drills-4, and `TestASeatIsLeftOutBesideAResetNotaryWhoseVoterHasItsMark` in `internal/ops/operator`.
+The new test also found that `tally resume` said "the log is going on" for the first 2 s of a notary's silence. It no longer counts such a voter.
 
-**Cost.** A false word is not found out if that voter has also gone back to a memory snapshot, and no witness objects.
+**Test.** Those of drills-4, `TestASeatIsLeftOutBesideAResetNotaryWhoseVoterHasItsMark` and `TestTwoWholeVotersGoOnAfterTheLossOfARegionAndOfANotary` in `internal/ops/operator`. The last was seen to fail while the two flags excluded each other.
+It replaces the expected failure, whose operator did not give `--notary`.
 
-**Still open.** If that voter is rebooted too, nothing speaks for its disk, and the command still refuses.
-It refuses too if that notary's host is gone, and so does `tally notary replace`.
+**Cost.** A false word is not found out unless a witness objects. If the old notary does come back, with a memory snapshot of its voter and with the seat that was left out, those are an old quorum.

@@ -9,7 +9,7 @@
 **Fix.** A mark without its notary counts for nothing in an unattended start. The proof now comes from the other two voters, which must both be **assured**: proven, or vouched for by a notary whose process has run ever since it recorded a write of the proven voter.
 A notary keeps that only in memory, so no copy of its folder has it. Two current disks meet every quorum, whatever the third has forgotten. No timer has a part in it.
 
-**Test.** `TestAMarkThatWentBackInAShortSilenceStartsNoSecondHistory` in `internal/testing/sim`, which was the expected failure. Beside it are `TestTwoAssuredVotersStartTheLogWhateverTheThirdHasLost` and `TestOnlyAProvenVotersWriteMakesItsNotaryUnbroken`.
+**Test.** `TestAMarkThatWentBackInAShortSilenceStartsNoSecondHistory` in `internal/testing/sim`, which was the expected failure, and was seen to fork before and to pass now. Beside it are `TestTwoAssuredVotersStartTheLogWhateverTheThirdHasLost` and `TestOnlyAProvenVotersWriteMakesItsNotaryUnbroken`.
 
 **Cost.** If the rebooted voter's notary has restarted too, a lost notary takes `tally resume --notary`, as in the fifth release. One byte in each request.
 

@@ -35,7 +35,7 @@ First it asks the learners, the archive and your own folder for their newest cer
 disks cannot account for one. If your word is false and no witness can show it, the log forks.
 
 A cluster with notaries goes on by itself once all three voters are back. It needs this command only if a voter stays
-away, or if two notaries are lost. New notaries are installed only with all three voters.
+away, or if two notaries are lost. With --notary it takes your further word that the last one will never answer again.
 
 It does nothing while the log is going on. It waits for a minute unless given --timeout. The exit code is 4 for a
 refusal, and 3 if a voter does not answer.`,
@@ -74,7 +74,6 @@ refusal, and 3 if a voter does not answer.`,
 	flags.StringSliceVar(&notaries, "notary", nil, "a running notary to take the place of one that is lost for good, as `SEAT=HOST:PORT`")
 	flags.BoolVar(&r.DryRun, "dry-run", false, "make every check, show what was found, and issue no permit")
 	command.MarkFlagsMutuallyExclusive("witnesses", "no-witnesses")
-	command.MarkFlagsMutuallyExclusive("notary", "without")
 	return command
 }
 

@@ -53,3 +53,38 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoWholeVotersGoOnAfterTheLossOfARegionAndOfANotary(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*testing.T, *testcluster.Cluster) (next *testcluster.Node){
+		"its host": func(_ *testing.T, c *testcluster.Cluster) *testcluster.Node {
+			c.Notaries[1].Kill()
+			c.Voters[1].AwaitOwnAlarm("notary_unreachable")
+			return spareNotary(c, "b-notary-2")
+		},
+		"its host, in a power cut": func(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
+			c.Notaries[1].Kill()
+			cutPower(t, c.Voters[:2])
+			return spareNotary(c, "b-notary-2")
+		},
+		"its data, in a power cut": func(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
+			resetNotary(t, c, c.Notaries[1])
+			cutPower(t, c.Voters[1:2])
+			return c.Notaries[1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{})
+			c.Voters[2].Kill()
+			c.Notaries[2].Kill()
+			receipt := mustSave(t, c, "pay Alice")
+			next := lose(t, c)
+			c.AwaitFailure(exitVetoed, resume("--without", "c", "--no-witnesses", "--timeout", "2s"), "--notary b=ADDRESS")
+			c.MustRun(resume("--without", "c", "--no-witnesses", "--notary", "b="+next.Address)...)
+			mustSave(t, c, "pay Bob")
+			mustUse(t, c.Voters[1], next)
+			each(c.Voters[:2], func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+		})
+	}
+}

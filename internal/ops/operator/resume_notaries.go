@@ -17,8 +17,11 @@ import (
 var errRehearsed = errors.New("the notaries could be installed")
 
 // replaceLostNotaries fails, for now, until the voters have the notaries that the resumption names.
-// Their keys under those are new, so only a permit that names all three voters lets the log go on.
+// Their keys under those are new, so only a permit lets the log go on.
 func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) error {
+	if r.Notaries[r.Without] != "" {
+		return fmt.Errorf("seat %s is left out, so it can take no notary", r.Without)
+	}
 	lacking := maps.Clone(r.Notaries)
 	for _, voter := range cluster.Voters {
 		if voter.calls(lacking[voter.Seat]) {
@@ -28,12 +31,12 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	if len(lacking) == 0 {
 		return nil
 	}
-	if cluster.countVoters(func(n Node) bool { return n.State == Voting }) >= verify.Seats-1 {
+	if cluster.countVoters(Node.signs) >= verify.Seats-1 {
 		return errors.New("the log is going on, so nothing was changed; replace a notary with: tally notary replace SEAT --with ADDRESS")
 	}
 	for _, voter := range cluster.Voters {
-		if _, err := cluster.holderOf(voter.Seat); err != nil {
-			return fmt.Errorf("new notaries are installed only with all three voters: %w", err)
+		if _, err := cluster.holderOf(voter.Seat); err != nil && voter.Seat != r.Without {
+			return fmt.Errorf("new notaries are installed with all three voters, unless --without leaves one out: %w", err)
 		}
 		// One that answers may know that its voter has gone back, and a new one would not.
 		if link := voter.notary(); lacking[voter.Seat] != "" && link != nil && link.GetProblem() == "" {
@@ -56,6 +59,9 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
 }
 
+// signs is false as soon as a voter's notary is silent, which its state shows only later.
+func (n Node) signs() bool { return n.State == Voting && n.notary().GetProblem() == "" }
+
 // checkBeforeNewNotaries calls the roll before anything is changed, since the old notaries' return ends the outage only until then.
 func (r *resumption) checkBeforeNewNotaries(ctx context.Context, cluster Cluster, lacking map[string]string) error {
 	if r.appointed {
@@ -75,7 +81,7 @@ func (r *resumption) checkBeforeNewNotaries(ctx context.Context, cluster Cluster
 	}
 	r.beforehand = true
 	defer func() { r.beforehand = false }()
-	if slices.ContainsFunc(cluster.Voters, func(n Node) bool { return !n.judgesUnstarted() }) {
+	if slices.ContainsFunc(cluster.Voters, func(n Node) bool { return n.Seat != r.Without && !n.judgesUnstarted() }) {
 		if _, err := r.examineAll(ctx, cluster, nil); err != nil {
 			return r.checkAttendanceAlone(ctx, cluster)
 		}
@@ -110,12 +116,16 @@ func (r *resumption) checkAttendanceAlone(ctx context.Context, cluster Cluster) 
 }
 
 // checkNotariesAnswer fails, for now, while a permit could not help. To leave a seat out, both other voters' notaries must answer, and they or the marks must vouch for the disks.
+// A notary that the resumption names need not, since the word is then that the last one is lost for good.
 func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
 	var silent []string
 	for _, voter := range cluster.Voters {
-		if link := voter.notary(); r.Without != "" && voter.Seat != r.Without && link != nil && (!link.GetVouches() && !link.GetMarked() || link.GetProblem() != "") {
-			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\nBring that notary back, or else seat %s",
-				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without)
+		link := voter.notary()
+		shown := link.GetVouches() || link.GetMarked()
+		if r.Without != "" && voter.Seat != r.Without && link != nil && r.Notaries[voter.Seat] == "" && (!shown || link.GetProblem() != "") {
+			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\n"+
+				"Bring that notary back, or else seat %s. If its data is lost for good, name a new or reset one with --notary %s=ADDRESS",
+				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without, voter.Seat)
 		}
 		if problem := voter.notary().GetProblem(); problem != "" && voter.Seat != r.Without {
 			silent = append(silent, fmt.Sprintf("\n  %s: %s", voter.Name, problem))
