@@ -73,6 +73,7 @@ type record struct {
 	// The newest certificate that is journaled, that the last sync to begin covers, and that the last to finish does.
 	certified struct{ written, newest, synced verify.Certificate }
 	reach     struct{ newest, synced notary.Reach }
+	counted   struct{ newest, synced, asked bool } // that sync began while the voter was proven, or held a permit
 
 	sum     verify.Hash // of all that has been journaled
 	scratch []byte
@@ -143,13 +144,14 @@ func (r *record) claim() Claim {
 func (g *Guard) Synced() {
 	r := &g.record
 	r.synced, r.certified.synced, r.reach.synced = r.newest, r.certified.newest, r.reach.newest
+	r.counted.synced = r.counted.newest
 }
 
 // Ask returns the call that has the notary record the last finished sync.
 func (g *Guard) Ask() notary.Request {
 	r := &g.record
-	assert(!r.calling, "R16: one call runs at a time")
-	r.asked, r.calling = r.synced, true
+	assert(!r.calling && (!r.counted.synced || r.synced.Syncs > r.recorded.Syncs), "R16: one call runs at a time, for a sync that has finished")
+	r.asked, r.calling, r.counted.asked = r.synced, true, r.counted.synced
 	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Reach: r.reach.synced, Certified: r.certified.synced}
 }
 

@@ -80,18 +80,24 @@ func (a *accidents) perhapsCutPower() (cut bool) {
 	return cut
 }
 
+// What status says of a seat that R17 cannot account for.
+const (
+	lostVotes  = "so the voters do not go on by themselves"
+	lostRecord = "it vouches for no listed key"
+)
+
 // perhapsCutPowerAmidLoss is for an accident that leaves a voter with no notary's word until it is readmitted.
-func (a *accidents) perhapsCutPowerAmidLoss() {
+func (a *accidents) perhapsCutPowerAmidLoss(cause string) {
 	if a.perhapsCutPower() {
-		a.resumeIfAsked()
+		a.resumeIfAsked(cause)
 	}
 }
 
-// resumeIfAsked follows the runbook "A power cut". The word is true.
-func (a *accidents) resumeIfAsked() {
+// resumeIfAsked follows the runbook "A power cut", if status names that cause. The word is true.
+func (a *accidents) resumeIfAsked(cause string) {
 	a.Await(func() error {
 		out := a.Run("status")
-		if strings.Contains(out.Stdout, "resume_needed") {
+		if strings.Contains(out.Stdout, "resume_needed") && strings.Contains(out.Stdout, cause) {
 			a.note("  and a resume")
 			out = a.Run(resume("--no-witnesses", "--old-host-off")...)
 		}
@@ -135,7 +141,7 @@ func (a *accidents) lose(voters []*testcluster.Node, harm func(int, *testcluster
 	}
 	each(voters, start)
 	if len(voters) == 1 {
-		a.perhapsCutPowerAmidLoss()
+		a.perhapsCutPowerAmidLoss(lostVotes)
 		return
 	}
 	forget(a.t, a.Cluster)
@@ -186,21 +192,24 @@ func (a *accidents) restore(nodes ...*testcluster.Node) {
 	each(nodes, (*testcluster.Node).Kill)
 	putBack()
 	each(nodes, start)
-	a.perhapsCutPowerAmidLoss()
 }
 
 func (a *accidents) restoreRegion() {
 	seat := a.random.IntN(len(a.Voters))
 	a.restore(a.Voters[seat], a.Notaries[seat])
+	a.perhapsCutPowerAmidLoss(lostVotes)
 }
 
-func (a *accidents) restoreNotary() { a.restore(a.some(a.Notaries)[0]) }
+func (a *accidents) restoreNotary() {
+	a.restore(a.some(a.Notaries)[0])
+	a.perhapsCutPowerAmidLoss(lostRecord)
+}
 
 func (a *accidents) resetNotary() {
 	n := a.some(a.Notaries)[0]
 	a.note("reset of", n)
 	resetNotary(a.t, a.Cluster, n)
-	a.perhapsCutPowerAmidLoss()
+	a.perhapsCutPowerAmidLoss(lostRecord)
 }
 
 func (a *accidents) pauseNotaries() {
@@ -271,7 +280,7 @@ func (a *accidents) restartALostVoter() {
 		voter.Kill()
 	}
 	voter.Start()
-	a.perhapsCutPowerAmidLoss()
+	a.perhapsCutPowerAmidLoss(lostVotes)
 }
 
 func (a *accidents) swapVoter() {

@@ -114,6 +114,13 @@ func strand(t *testing.T, c *testcluster.Cluster, place string, n *testcluster.N
 	return lost
 }
 
+func giveUp(c *testcluster.Cluster, place string, lost uint64, notaries bool) {
+	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
+	if !notaries {
+		c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost), "--never-restored")
+	}
+}
+
 func TestALearnerRejoinsAfterThePackInWhichItEndsIsGivenUp(t *testing.T) {
 	t.Parallel()
 	t.Run("with notaries", func(t *testing.T) { rejoinAfterAGiveUp(t, true) })
@@ -127,10 +134,7 @@ func rejoinAfterAGiveUp(t *testing.T, notaries bool) {
 	lost := strand(t, c, place, learner, c.Voters...)
 	learner.Start("--retain", "256MiB")
 	learner.AwaitOwnAlarm("snapshot_unjoined") // The pack may yet be put back, and then all of its log can be compared.
-	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
-	if !notaries {
-		c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost), "--never-restored")
-	}
+	giveUp(c, place, lost, notaries)
 	learner.AwaitReady()
 	learner.AwaitCleared("snapshot_unjoined")
 	for _, n := range append(c.Voters, learner) { // Only the learner had this one.
@@ -141,7 +145,13 @@ func rejoinAfterAGiveUp(t *testing.T, notaries bool) {
 // A voter takes the snapshot first, so it must compare the log that it has set aside. So must a learner that is killed just after it rejoins.
 func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
 	t.Parallel()
-	c, place := startArchiving(t, true)
+	t.Run("with notaries", func(t *testing.T) { serveAfterAGiveUp(t, true) })
+	t.Run("on the operator's word", func(t *testing.T) { serveAfterAGiveUp(t, false) })
+}
+
+func serveAfterAGiveUp(t *testing.T, notaries bool) {
+	t.Parallel()
+	c, place := startArchiving(t, notaries)
 	voter := c.Voters[2]
 	lost := strand(t, c, place, voter, c.Voters[:2]...)
 	for range 2 {
@@ -151,7 +161,7 @@ func TestAVoterServesAgainAfterThePackInWhichItEndedIsGivenUp(t *testing.T) {
 	}
 	voter.Start("--retain", "256MiB")
 	voter.AwaitOwnAlarm("snapshot_unjoined")
-	c.MustRun("archive", "give-up", place, "--from", "0", "--to", fmt.Sprint(lost))
+	giveUp(c, place, lost, notaries)
 	voter.AwaitCleared("snapshot_unjoined")
 	awaitServed(c, voter, 7)
 }

@@ -246,6 +246,7 @@ type Status struct {
 		Proven     bool   `json:"proven"`
 		Key        []byte `json:"key"`
 		Notary     struct {
+			Assured bool   `json:"assured"`
 			Vouches bool   `json:"vouches"`
 			Problem string `json:"problem"`
 		} `json:"notary"`

@@ -170,7 +170,7 @@ func (s step) replaceNotary(old *node) bool {
 	return true
 }
 
-// resumeWithNotary is that runbook's step for a voter that was rebooted while another's notary is gone for good.
+// resumeWithNotary is that runbook's step for a voter that was rebooted, and whose notary restarted, while another's notary is gone for good.
 // Any other refusal must end by itself. The word is true, since the caller holds back every other loss.
 func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
 	if !old.gone.Load() || !says(refusal, "both other voters must be voting") {
@@ -179,7 +179,7 @@ func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
 	s.word.Lock()
 	defer s.word.Unlock()
 	others := slices.DeleteFunc(s.ofRole(false), func(n *node) bool { return n.place == old.place })
-	if !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 {
+	if !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 && s.secondInDoubt(s.ctx, old.place) {
 		s.resume(s.ctx, "--notary", old.seat()+"="+next.Address)
 	}
 }

@@ -54,10 +54,10 @@ func (r *Rig) bereave(n *node) (readmitted func()) {
 }
 
 // amidLoss reports that the schedule has destroyed the data of a seat's voter or notary, and that its notary answers and does not vouch.
-// R17 then asks for the operator. If only the voter's disk is lost, that voter must itself have found that the others' do not cover it.
+// R17 then asks for the operator, if a second seat is in doubt. If only the voter's disk is lost, that voter must itself have found that the others' do not cover it.
 func (r *Rig) amidLoss(ctx context.Context) bool {
 	bereft := r.bereft.Load()
-	return bereft != nil && slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+	return bereft != nil && r.secondInDoubt(ctx, bereft.place) && slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
 		if n.place != bereft.place {
 			return false
 		}
@@ -66,6 +66,17 @@ func (r *Rig) amidLoss(ctx context.Context) bool {
 			return false
 		}
 		return len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
+	})
+}
+
+// secondInDoubt reports that the voter of another seat was rebooted and its notary restarted, which looks like a restore of both.
+func (r *Rig) secondInDoubt(ctx context.Context, place int) bool {
+	return slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+		if n.place == place {
+			return false
+		}
+		status, err := r.status(ctx, n)
+		return err == nil && !status.Voter.Proven && status.Voter.Seat != "" && status.Voter.Notary.Vouches && !status.Voter.Notary.Assured
 	})
 }
 

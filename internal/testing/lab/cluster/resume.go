@@ -32,6 +32,13 @@ func (c *Cluster) Unvouched(ctx context.Context, seat scenario.Region) bool {
 	return len(status.GetVoter().GetKey()) > 0 && link.GetProblem() == "" && !link.GetVouches()
 }
 
+// InDoubt reports whether a seat's holder is unproven, and only a notary that has restarted vouches for it.
+func (c *Cluster) InDoubt(ctx context.Context, seat scenario.Region) bool {
+	status, _ := c.Holder(seat).Status(ctx)
+	link := status.GetVoter().GetNotary()
+	return !status.GetVoter().GetProven() && link.GetVouches() && !link.GetAssured()
+}
+
 // Uncovered reports whether a seat's holder has found that the other disks may lack votes of its lost one.
 func (c *Cluster) Uncovered(ctx context.Context, seat scenario.Region) bool {
 	status, _ := c.Holder(seat).Status(ctx)

@@ -34,7 +34,7 @@ func (s *shaken) list() map[scenario.Region]int {
 }
 
 // attend plays the operator, who resumes the cluster only when the scenario itself has left two voters unproven.
-// With notaries, one's notary must also have lost its data, or one have lost votes that no other disk holds.
+// With notaries, one's notary must also have lost its data, or one have lost votes that no other disk holds, while a second is in doubt.
 // After any other fault the voters must recover alone.
 func (p *player) attend(ctx context.Context) {
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 5*pollEvery) {
@@ -52,7 +52,9 @@ func (p *player) attend(ctx context.Context) {
 		unvouched := func(seat scenario.Region) bool {
 			return p.Uncovered(ctx, seat) || p.reset.list()[seat] > 0 && p.Unvouched(ctx, seat)
 		}
-		if waiting < 2 || !p.Scenario.NoNotaries && !slices.ContainsFunc(slices.Collect(maps.Keys(p.bereft.list())), unvouched) {
+		inDoubt := func(seat scenario.Region) bool { return p.InDoubt(ctx, seat) }
+		if waiting < 2 || !p.Scenario.NoNotaries &&
+			(!slices.ContainsFunc(slices.Collect(maps.Keys(p.bereft.list())), unvouched) || !slices.ContainsFunc(scenario.Regions[:], inDoubt)) {
 			continue
 		}
 		if err := p.Resume(ctx); err == nil {
