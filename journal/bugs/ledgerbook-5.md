@@ -1,6 +1,6 @@
 # ledgerbook-5: a second power cut just as the log resumed made `tally resume` refuse a true word
 
-Partly fixed: not if the first standstill ended with no permit from this folder, if that host's clock is over 5 s off, or if no barrier came back in the log's first 5 s. The learner then cannot know, and it takes `--no-witnesses`.
+Partly fixed: not if every learner was away, or had only just started, while the log briefly went on, unless this folder gave the permit for that. It then takes `--no-witnesses`.
 
 - **Found by** a model tester who checked a record of the ledger's answers under faults.
 - **How it showed.** The voters lost power again within 0.1 s of the first new certificate. Learners that had run throughout were called over 5 s behind.
@@ -10,3 +10,6 @@ Partly fixed: not if the first standstill ended with no permit from this folder,
 - **Cost.** A file, `outage.json`. A copy from the first 5 s after a resume is now judged like one from the outage before it.
 - **What is left** is the expected failure `TestALearnerThatMissedOnlyAMomentBetweenTwoStandstillsIsAWitness`. A learner that copies a merged block cannot tell a leap of log time from a log that ran without it.
   Only the voters' disks could say how long the log really ran, and a voter that caught up has merged blocks too. That takes a new record and a new field, in the one check whose mistakes are forks, to save a flag that the refusal names. It was not written.
+- **A second way.** A model tester's recorder showed it with no earlier resume: the log went on by itself for under a second between two standstills.
+  A running learner now counts a block as its own if its log time was within 1.5 s of the learner's clock as it came. Restored disks certify nothing new, so they have no such block to give. A wrong clock leaves the learner in doubt, as before, unless it is slow by just the age of those disks.
+  `TestALearnerThatSawTheLogGoOnForAMomentIsItsWitness` in `internal/node/witness` was seen to fail without it. The recorder's run depends on timing, and was not repeated. What is left needs a learner that was itself away for that moment.

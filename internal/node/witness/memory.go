@@ -35,6 +35,7 @@ type log interface {
 
 // Memory tells what a learner has seen for itself from what it may have copied from restored voters, for which it is no witness.
 // All that it takes after a start or a standstill is in doubt, until a barrier shows that the log goes on.
+// After a standstill, a block that was certified just as it came is its own too, since the log may stop again before any barrier.
 type Memory struct {
 	replica log
 	fs      disk.FS
@@ -48,6 +49,7 @@ type Memory struct {
 	saving  sync.Mutex // taken after taking, and before mu
 	mu      sync.Mutex
 	inDoubt bool
+	stood   bool  // the doubt began with a standstill
 	open    bool  // the record sets no bound
 	held    int64 // the log's time when the doubt began, or a bound was last raised
 }
@@ -106,13 +108,18 @@ func (m *Memory) Taking() {
 	m.taking.Lock()
 	defer m.taking.Unlock()
 	m.mu.Lock()
+	end := m.replica.View().Certificate.Time
 	doubts := !m.inDoubt && time.Since(m.takenAt) > stillAfter
+	saw := m.inDoubt && m.stood && end-m.held > raiseEvery.Milliseconds() && m.takenAt.Sub(time.UnixMilli(end)).Abs() < stillAfter
+	if doubts || saw {
+		m.held = end
+	}
 	if doubts {
-		m.held = m.replica.View().Certificate.Time
+		m.stood = true
 		m.set(true)
 	}
 	m.mu.Unlock()
-	if doubts {
+	if doubts || saw {
 		m.save() // before the block is durable, so that a restart does not make a copy the learner's own
 	}
 	m.takenAt = time.Now()

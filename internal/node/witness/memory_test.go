@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tally/internal/replica"
@@ -43,5 +44,38 @@ func TestNoBlockWaitsForTheEndOfADoubtToBeSynced(t *testing.T) {
 	case <-taken:
 	case <-time.After(time.Minute):
 		t.Error("the block waits for the disk, and would take that for another standstill")
+	}
+}
+
+type movingLog struct {
+	stillLog
+	view replica.View
+}
+
+func (l *movingLog) View() *replica.View { return &l.view }
+
+func TestALearnerThatSawTheLogGoOnForAMomentIsItsWitness(t *testing.T) {
+	for name, c := range map[string]struct {
+		age             time.Duration // of the blocks that follow a standstill
+		started, copied bool
+	}{
+		"new blocks":                {0, false, false},
+		"old blocks":                {time.Minute, false, true},
+		"blocks ahead of its clock": {-time.Minute, false, true},
+		"new blocks after a start":  {0, true, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &movingLog{view: *stillLog{}.View()}
+			l.view.Certificate.Time = time.Now().UnixMilli()
+			m := &Memory{replica: l, fs: disk.NewMem(), path: "/held", logger: slog.New(slog.DiscardHandler), inDoubt: c.started, takenAt: time.Now()}
+			time.Sleep(time.Hour)
+			for range 2 {
+				m.Taking()
+				l.view.Certificate.Time = time.Now().Add(-c.age).UnixMilli()
+			}
+			if copied := m.held < l.view.Certificate.Time; copied != c.copied {
+				t.Errorf("%s: they count as copied: %v", name, copied)
+			}
+		})
 	}
 }
