@@ -120,6 +120,11 @@ func (r *Replica) fetchIDsFromSeats(ctx context.Context) error {
 }
 
 func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
+	spool, err := r.snapshots.folder.Scratch()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = spool.Discard() }() // The next start deletes what is left.
 	conn, err := r.dialSeat(ctx, address)
 	if err != nil {
 		return err
@@ -128,7 +133,7 @@ func (r *Replica) fetchIDsFrom(ctx context.Context, address string) error {
 	before, jumps := r.store.First(), r.snapshots.jumps
 	loan := &idLoan{Conn: conn, done: r.snapshots.loansFrom, furthest: &r.snapshots.borrowed}
 	r.snapshots.fetching.Unlock()
-	window, err := snapshot.FetchIDs(ctx, loan, before)
+	window, err := snapshot.FetchIDs(ctx, loan, before, spool)
 	if err != nil {
 		return err
 	}

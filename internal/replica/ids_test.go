@@ -261,7 +261,9 @@ func TestALenderReadsNoIDsAfterTheSnapshot(t *testing.T) {
 	gate.Lock()
 	defer gate.Unlock()
 	conn := logtest.Must(w.dial(t.Context(), lender.address()))
-	window, got := logtest.Must(snapshot.FetchIDs(t.Context(), conn, before)), 0
+	spool := logtest.Must(logtest.Must(snapshot.OpenFolder(disk.OS{}, t.TempDir())).Scratch())
+	defer func() { testkit.Must(t, spool.Discard()) }()
+	window, got := logtest.Must(snapshot.FetchIDs(t.Context(), conn, before, spool)), 0
 	if err := window.Drain(func(ids []store.Known) error { got += len(ids); return nil }); err != nil || got != before {
 		t.Fatalf("%d ids: %v", got, err)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tally/internal/storage/store"
 	"tally/internal/testing/kit/logtest"
 	"tally/machine"
 	"tally/verify"
@@ -61,7 +62,7 @@ func FuzzFrames(f *testing.F) {
 		if parts, err := parseWant(body, 8); err == nil && (len(parts) > 8 || !bytes.Equal(encodeWant(parts), body)) {
 			t.Fatalf("%x asks for %v", body, parts)
 		}
-		if ids, err := parseIDs(body); err == nil && len(ids)*idSize != len(body) {
+		if ids := parseIDs(make([]store.Known, len(body)), body); len(body)%idSize == 0 && len(ids)*idSize != len(body) {
 			t.Fatalf("%x holds %d ids", body, len(ids))
 		}
 	})

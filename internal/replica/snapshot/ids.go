@@ -3,6 +3,7 @@ package snapshot
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"net"
 
@@ -25,15 +26,27 @@ const boundaryIndex = math.MaxUint64
 // Window is every id before some index that is newer than the source's forgotten boundary (R7).
 type Window struct {
 	Forgotten int64
-	// batches stay as they came. One list of all the ids would leave several times their size in garbage as it grew.
-	batches [][]store.Known
+	spool     *Draft
+	frames    []spooled
 }
 
-// Drain gives the ids in batches, and lets go of each.
+// spooled is one frame in the spool. Nothing else would show a changed id.
+type spooled struct {
+	at     int64
+	length int
+	sum    uint32
+}
+
+// Drain gives the ids in batches, whose memory it uses again.
 func (w *Window) Drain(each func([]store.Known) error) error {
-	for i, ids := range w.batches {
-		w.batches[i] = nil
-		if err := each(ids); err != nil {
+	body, ids := make([]byte, idFrameSize), make([]store.Known, idFrameSize/idSize)
+	for _, f := range w.frames {
+		if _, err := w.spool.ReadAt(body[:f.length], f.at); err != nil {
+			return err
+		} else if crc32.ChecksumIEEE(body[:f.length]) != f.sum {
+			return fmt.Errorf("the borrowed ids are %w", store.ErrDamaged)
+		}
+		if err := each(parseIDs(ids, body[:f.length])); err != nil {
 			return err
 		}
 	}
@@ -42,8 +55,8 @@ func (w *Window) Drain(each func([]store.Known) error) error {
 
 // FetchIDs takes the ids before an index that a voter still remembers, and closes conn.
 // A voter that starts from a snapshot needs them to refuse a resent command. Nothing proves
-// the list complete, so the peer must be a voter.
-func FetchIDs(ctx context.Context, conn net.Conn, before uint64) (Window, error) {
+// the list complete, so the peer must be a voter. The ids wait in spool, which is from Scratch, since they may be gigabytes.
+func FetchIDs(ctx context.Context, conn net.Conn, before uint64, spool *Draft) (Window, error) {
 	var index wire.Writer
 	index.U64(before)
 	l, done, err := ask(ctx, conn, msgAskIDs, index)
@@ -51,43 +64,45 @@ func FetchIDs(ctx context.Context, conn net.Conn, before uint64) (Window, error)
 	if err != nil {
 		return Window{}, err
 	}
-	batches, err := l.receiveIDs()
-	if err != nil {
-		return Window{}, err
-	}
-	if last := len(batches) - 1; last >= 0 {
-		end := len(batches[last]) - 1
-		if boundary := batches[last][end]; boundary.Index == boundaryIndex {
-			batches[last] = batches[last][:end]
-			return Window{boundary.ID.Time(), batches}, nil
-		}
-	}
-	return Window{}, fmt.Errorf("%w: the list of ids names no forgotten boundary", wire.ErrMalformed)
+	return l.receiveIDs(spool)
 }
 
-// receiveIDs returns no empty batch.
-func (l *link) receiveIDs() (batches [][]store.Known, err error) {
+func (l *link) receiveIDs(spool *Draft) (Window, error) {
+	w, at, bounded := Window{spool: spool}, int64(0), false
 	for {
 		body, err := l.receive(msgIDs, idFrameSize, frameTimeout)
-		if err != nil {
-			return nil, err
+		switch {
+		case err != nil:
+			return Window{}, err
+		case len(body) == 0 && bounded:
+			return w, nil
+		case len(body) == 0 || bounded || len(body)%idSize != 0:
+			return Window{}, fmt.Errorf("%w: the list of ids names no forgotten boundary at its end", wire.ErrMalformed)
 		}
-		ids, err := parseIDs(body)
-		if err != nil || len(ids) == 0 {
-			return batches, err
+		end := len(body) - idSize
+		if last := parseIDs(make([]store.Known, 1), body[end:])[0]; last.Index == boundaryIndex {
+			w.Forgotten, body, bounded = last.ID.Time(), body[:end], true
 		}
-		batches = append(batches, ids)
+		if len(body) == 0 {
+			continue
+		}
+		if err := spool.write(at, body); err != nil {
+			return Window{}, fmt.Errorf("this voter's disk does not take the ids: %w", err)
+		}
+		w.frames = append(w.frames, spooled{at, len(body), crc32.ChecksumIEEE(body)})
+		at += int64(len(body))
 	}
 }
 
-func parseIDs(body []byte) ([]store.Known, error) {
-	r, ids := wire.NewReader(body), make([]store.Known, len(body)/idSize)
+// parseIDs decodes whole ids into room.
+func parseIDs(room []store.Known, body []byte) []store.Known {
+	r, ids := wire.NewReader(body), room[:len(body)/idSize]
 	for i := range ids {
 		r.Fill(ids[i].ID[:])
 		ids[i].Index = r.U64()
 		r.Fill(ids[i].Leaf[:])
 	}
-	return ids, r.Done()
+	return ids
 }
 
 // sendIDs sends the ids while they are being listed, since a full window may take longer to read than the peer waits for a frame.

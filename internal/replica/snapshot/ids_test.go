@@ -11,7 +11,9 @@ import (
 
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
+	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	"tally/internal/testing/kit/logtest"
 )
 
 const idsPerFrame = idFrameSize / idSize
@@ -61,7 +63,7 @@ func TestALoanOfIDsLeavesLittleGarbage(t *testing.T) {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		conn, _ := lendSlowly(t, count, nil)
-		window, err := FetchIDs(t.Context(), conn, 1)
+		window, err := FetchIDs(t.Context(), conn, 1, newSpool(t))
 		got := 0
 		err = errors.Join(err, window.Drain(func(ids []store.Known) error { got += len(ids); return nil }))
 		runtime.ReadMemStats(&after)
@@ -76,7 +78,7 @@ func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 	for _, count := range []int{0, 6*idsPerFrame - 1, 6 * idsPerFrame} {
 		synctest.Test(t, func(t *testing.T) {
 			conn, _ := lendSlowly(t, count, nil)
-			window, err := FetchIDs(t.Context(), conn, 1)
+			window, err := FetchIDs(t.Context(), conn, 1, newSpool(t))
 			ids := drained(&window)
 			if err != nil || len(ids) != count || window.Forgotten != 7 {
 				t.Fatalf("%d of %d ids, forgotten up to %d: %v", len(ids), count, window.Forgotten, err)
@@ -93,8 +95,8 @@ func TestIDsAreBorrowedHoweverLongTheyTakeToList(t *testing.T) {
 func TestAListOfIDsThatFailsPartWayGivesNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		conn, _ := lendSlowly(t, 3*idsPerFrame, errors.New("it has dropped some"))
-		if window, err := FetchIDs(t.Context(), conn, 1); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.batches) > 0 {
-			t.Fatalf("%d batches: %v", len(window.batches), err)
+		if window, err := FetchIDs(t.Context(), conn, 1, newSpool(t)); err == nil || !strings.Contains(err.Error(), "dropped some") || len(window.frames) > 0 {
+			t.Fatalf("%d batches: %v", len(window.frames), err)
 		}
 	})
 }
@@ -109,5 +111,47 @@ func TestABorrowerThatReadsNothingDoesNotHoldUpTheListing(t *testing.T) {
 		if <-listed; time.Since(began) != 3*frameTimeout/4 {
 			t.Fatalf("the listing took %v", time.Since(began))
 		}
+	})
+}
+
+func newSpool(t *testing.T) *Draft {
+	d := logtest.Must(logtest.Must(OpenFolder(disk.OS{}, t.TempDir())).Scratch())
+	t.Cleanup(func() { _ = d.Discard() })
+	return d
+}
+
+func TestAnIDThatChangesInItsFileIsNotStored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, _ := lendSlowly(t, 3, nil)
+		spool := newSpool(t)
+		window := logtest.Must(FetchIDs(t.Context(), conn, 1, spool))
+		err := errors.Join(spool.write(idSize, []byte{1}), window.Drain(func([]store.Known) error { return errors.New("they were stored") }))
+		if !errors.Is(err, store.ErrDamaged) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func liveHeap() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// A voter asks the second seat too once a loan has taken a second, as any large one does.
+func TestTwoLoansOfIDsFitTheMemoryThatIsAllowedForTheWindow(t *testing.T) {
+	const count, allowed = 40 * idsPerFrame, 2 * 40 // bytes an id, doubled as docs/sizing.md says
+	synctest.Test(t, func(t *testing.T) {
+		var loans [2]Window
+		before := liveHeap()
+		for i := range loans {
+			conn, _ := lendSlowly(t, count, nil)
+			loans[i] = logtest.Must(FetchIDs(t.Context(), conn, 1, newSpool(t)))
+		}
+		if each := (liveHeap() - before) / count; each > allowed {
+			t.Errorf("they hold %d bytes an id, and %d are allowed", each, allowed)
+		}
+		runtime.KeepAlive(loans)
 	})
 }

@@ -14,8 +14,13 @@ const spoolPrefix = "exporting-"
 
 // Spool writes a machine's snapshot as Take does, for a reader that may be slow. The caller discards the draft.
 func (f *Folder) Spool(ctx context.Context, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
-	return f.take(ctx, spoolPrefix+rand.Text()+disk.TempSuffix, m, s, bytesPerSecond)
+	return f.take(ctx, spoolName(), m, s, bytesPerSecond)
 }
+
+// Scratch makes an empty draft, which the caller discards.
+func (f *Folder) Scratch() (*Draft, error) { return f.draft(spoolName()) }
+
+func spoolName() string { return spoolPrefix + rand.Text() + disk.TempSuffix }
 
 // ReadAt reads the bytes that have been written.
 func (d *Draft) ReadAt(p []byte, offset int64) (int, error) { return d.file.ReadAt(p, offset) }
