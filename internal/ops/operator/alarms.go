@@ -10,6 +10,16 @@ func (c *Cluster) raise(node, code, detail, action string) {
 	c.Alarms = append(c.Alarms, Alarm{Node: node, Code: code, Detail: detail, Action: action})
 }
 
+// raiseUnreachable judges a refusal from outside, since some other node has accepted the same credential.
+// By a clock that is far out no certificate is valid, so its node can tell nobody.
+func (c *Cluster) raiseUnreachable(node Node, code, action string) {
+	if node.refuses {
+		node.Detail = "it runs, and refuses a certificate that other nodes accept, so its clock is far out, or it lacks the newest CAs and keys"
+		action = "Check the date on its host, and set it. It then rejoins by itself. If the date is right, its log has the cause: let it catch up, or copy the current ca.pem to it."
+	}
+	c.raise(node.Name, code, node.Detail, action)
+}
+
 // collectAlarms lists what only shows from outside, then every node's own alarms.
 func (c *Cluster) collectAlarms() {
 	c.checkVoters()
@@ -42,7 +52,7 @@ func (c *Cluster) checkVoters() {
 		case voter.State == Voting:
 			voting++
 		case voter.State == Unreachable:
-			c.raise(voter.Name, "voter_unreachable", voter.Detail,
+			c.raiseUnreachable(voter, "voter_unreachable",
 				fmt.Sprintf("Start it, or repair its network. If its machine is gone for good: tally replace %s --with ADDRESS", voter.Seat))
 		case len(voter.Status.GetAlarms()) == 0:
 			c.raise(voter.Name, "voter_not_voting", voter.Detail, "It rejoins by itself. If this lasts, read its log.")

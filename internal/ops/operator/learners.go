@@ -42,7 +42,7 @@ func (c *Cluster) checkLearners() {
 			learner.Detail = fmt.Sprintf("it does not answer at %s, and has not reported for %s", learner.Address, silent.Round(time.Second))
 		}
 		if learner.State == Unreachable {
-			c.raise(learner.Name, "learner_unreachable", learner.Detail, "Start it. If it is gone for good: tally forget "+learner.Name+", and take it out of the connection settings.")
+			c.raiseUnreachable(*learner, "learner_unreachable", "Start it. If it is gone for good: tally forget "+learner.Name+", and take it out of the connection settings.")
 		}
 		if accusers := row.GetAccusers(); len(accusers) > 0 {
 			c.raise(learner.Name, "learner_lies", "it has passed on something false, according to "+strings.Join(accusers[:min(len(accusers), 5)], ", "),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/transport"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -68,6 +69,8 @@ type Node struct {
 	LateStripes   int                `json:"late_stripes,omitempty"`
 
 	Status *tallyv1.NodeStatus `json:"-"` // nil if unreachable
+
+	refuses bool // it runs, and has refused this machine's credential
 }
 
 // Alarm is a node's alarm, or one that only shows from outside.
@@ -184,6 +187,7 @@ func (c *Cluster) others(answers map[string]answer, expected []string) []Node {
 			silent = append(silent, Node{
 				Name: f.GetName(), Address: f.GetAddress(), State: Reported, Parent: f.GetParent(), Thin: f.GetThin(),
 				VerifiedIndex: f.GetVerifiedIndex(), Behind: c.behind(f.GetVerifiedIndex()), StalenessMS: f.GetStalenessMs(),
+				refuses: errors.Is(answers[f.GetAddress()].err, transport.ErrCredential),
 			})
 		}
 	}
@@ -200,7 +204,7 @@ func (c *Cluster) behind(index uint64) uint64 { return c.VerifiedIndex - min(ind
 func (c *Cluster) node(address string, a answer, answers map[string]answer) Node {
 	s := a.status
 	if s == nil {
-		return Node{Name: address, Address: address, State: Unreachable, Detail: fmt.Sprint(cmp.Or(a.err, ErrUnreachable))}
+		return Node{Name: address, Address: address, State: Unreachable, Detail: fmt.Sprint(cmp.Or(a.err, ErrUnreachable)), refuses: errors.Is(a.err, transport.ErrCredential)}
 	}
 	parent := s.GetFeed().GetParent()
 	node := Node{
