@@ -5,7 +5,7 @@ import "time"
 // leading reports whether this process may use the top priority (R3).
 func (c *Core) leading() bool { return c.term.plan.Leader == c.me && c.admitted() && !c.term.closing }
 
-// lead proposes the next cut, at once if the last one is old enough. It waits for no sync and no earlier slot.
+// lead proposes the next cut, at once if the last one is old enough. It waits for no earlier slot.
 func (c *Core) lead() {
 	t := &c.term
 	if !c.leading() || t.number != c.open().Term || c.abstains() || len(c.chain) >= maxOpenSlots || t.nextCut >= c.open().Slot+maxOpenSlots {
@@ -29,15 +29,23 @@ func (c *Core) lead() {
 	at := Position{Term: t.number, Slot: max(t.nextCut, c.open().Slot)}
 	t.carried = v.Cut[c.me] > t.lastCut[c.me]
 	t.nextCut, t.lastCut, t.cutAt, t.closing = at.Slot+1, v.Cut, c.now.Mono, v.Closes
-	c.tell(c.sendEarly, Lead{at, v})
-	c.journalBatches(t.plan.Boots, v.Cut)
-	c.takeLead(c.slot(at), c.me, v)
+	c.originate(Lead{at, v})
+}
+
+// issueLead drops a proposal whose slot has been decided or made void while it was a draft.
+func (c *Core) issueLead(m Lead) {
+	if s := c.slots[m.At]; m.At.Before(c.open()) || s != nil && s.decision != nil {
+		return
+	}
+	c.tell(c.send, m)
+	c.journalBatches(c.term.plan.Boots, m.Value.Cut)
+	c.takeLead(c.slot(m.At), c.me, m.Value)
 }
 
 // cutDue lets the leader's own batches set the pace while they keep coming, since one that just misses a cut waits a whole one more.
 func (c *Core) cutDue() time.Duration {
 	switch t := &c.term; {
-	case c.lane(c.boot).have > t.lastCut[c.me]:
+	case c.filled() > t.lastCut[c.me]:
 		return t.cutAt // BatchDue has paced it
 	case t.carried:
 		return t.cutAt + c.cfg.Timing.LateCut()
@@ -65,6 +73,7 @@ func (c *Core) leaderValue() Value {
 		v = Value{}
 	}
 	v.Cut, v.Now = c.cut(), c.currentTime()
+	v.Cut[c.me] = c.filled()
 	return v
 }
 

@@ -14,7 +14,7 @@ func (c *Core) Left() bool {
 			return false // it may yet need this voter's signature to start the term
 		}
 	}
-	return c.term.plan.Leader != c.me && len(c.pending) == 0
+	return c.term.plan.Leader != c.me && len(c.pending) == 0 && len(c.drafts.queue) == 0
 }
 
 // ready reports that this voter may take commands and lead.

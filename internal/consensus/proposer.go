@@ -9,6 +9,7 @@ type proposer struct {
 	proposal Proposal
 	answers  [seats]Answer // to this step's request; Step is 0 where there is none
 	askedAt  time.Duration
+	waits    bool // it has a quorum, once the notary has recorded this voter's own answer
 }
 
 // The phases of a round: step = 4*round + phase.
@@ -70,7 +71,26 @@ func (c *Core) takeAnswer(s *slot, from int, a Answer) {
 		return
 	}
 	p.answers[from] = a
+	c.concludeStep(s)
+}
+
+// concludeRecorded goes on with the proposers that have waited for the notary.
+func (c *Core) concludeRecorded() {
+	for at := c.open(); c.voting() && at.Term == c.term.number && at.Slot < c.term.end; at.Slot++ {
+		if s := c.slots[at]; s != nil && s.proposer != nil && s.proposer.waits {
+			c.concludeStep(s)
+		}
+	}
+}
+
+// concludeStep counts this voter's own answer only once its notary has it (R16). One that has gone back to a snapshot
+// could otherwise journal the outcome of a false quorum, and pass that on if the notary lost its record before it could object.
+func (c *Core) concludeStep(s *slot) {
+	p := s.proposer
 	if !quorum(p.answers, c.permit) {
+		return
+	}
+	if p.waits = c.guard.HasNotary() && s.answer > c.journal.durable; p.waits {
 		return
 	}
 	next, decided := p.conclude()
@@ -117,7 +137,7 @@ func (p *proposer) conclude() (next Proposal, decided bool) {
 	return p.proposal, false
 }
 
-// sawTwoLeads reports two values at the top priority. A leader waits for no sync, so one that went back to a snapshot can send a second (R3).
+// sawTwoLeads reports two values at the top priority. A leader with no notary can send a second after it has gone back to a snapshot (R3).
 func (p *proposer) sawTwoLeads() bool {
 	var lead Proposal
 	for _, a := range p.answers {

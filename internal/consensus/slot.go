@@ -38,6 +38,7 @@ type slot struct {
 	led      *Value // the leader's value, even if it came too late for a vote: the other two may certify it
 	proposer *proposer
 	record   uint64 // its oldest journal record
+	answer   uint64 // the record that began the recorder's step, and so fixed its answer; 0 if that was replayed
 }
 
 func (c *Core) slot(at Position) *slot {
@@ -83,8 +84,11 @@ func (c *Core) record(s *slot, step uint32, p Proposal) Answer {
 	c.assertMayRecord(s, p)
 	c.term.end = max(c.term.end, s.At.Slot+1)
 	if next := s.Recorder.record(step, p); next != s.Recorder {
-		s.Recorder = next
-		s.wrote(c.write(next))
+		record := c.write(next)
+		if next.Step != s.Step {
+			s.answer = record
+		}
+		s.wrote(record).Recorder = next
 		c.noteRecorder(next)
 	}
 	return Answer{s.Step, s.First, s.Prior, c.proven(), c.unsound(), c.permit.ID}

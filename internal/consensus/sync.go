@@ -71,49 +71,27 @@ func (c *Core) becomeDurable(point syncPoint) {
 	j.durable, j.syncTime = point.stamp, c.since(point.askedAt) // not smoothed, or disks that slow down together would each blame another
 	c.guard.NoteSync(j.syncTime)
 	n := 0
-	for ; !j.fenced() && n < len(j.held) && j.held[n].record <= j.durable; n++ {
+	for ; n < len(j.held) && j.held[n].record <= j.durable; n++ {
 		c.send(j.held[n].Peer, j.held[n].Message)
 	}
 	j.held = slices.Delete(j.held, 0, n)
-}
-
-// Connecting comes before a new connection to a peer carries anything. A machine that has gone back to a snapshot must
-// connect anew, and could then fill a batch's number or propose in a slot a second time, since neither waits for a sync.
-// That forks nothing, but it may stop the log. So those wait until the notary has taken a later write (R16).
-func (c *Core) Connecting(now Clock) {
-	c.tick(now)
-	c.fence()
+	c.issueRecorded()
+	c.concludeRecorded()
 }
 
 // beRelied comes before a voter first answers as proven or under a permit. Its notary must first have taken a write of this very disk.
 func (c *Core) beRelied() {
-	if c.guard.BeRelied() {
-		c.fence()
-	}
-}
-
-func (c *Core) fence() {
-	if j := &c.journal; c.guard.HasNotary() {
-		j.needed = max(j.needed, j.written+1)
-		j.fence = j.needed
-	}
-}
-
-func (j *journal) fenced() bool { return j.durable < j.fence }
-
-// sendEarly is for a message that this voter may send only once under its name, and that need not wait for the disk.
-func (c *Core) sendEarly(to string, m Message) {
-	if c.journal.fenced() {
-		c.promise(to, m)
-	} else {
-		c.send(to, m)
+	if c.guard.BeRelied() && c.guard.HasNotary() {
+		c.awaitNextSync()
 	}
 }
 
 // syncTime is how long a write takes to become durable now. It grows while the disk or the notary hangs.
-func (c *Core) syncTime() time.Duration {
+func (c *Core) syncTime() time.Duration { return max(c.journal.syncTime, c.syncInHand()) }
+
+// syncInHand is how long the oldest sync that is not yet durable has taken so far.
+func (c *Core) syncInHand() (longest time.Duration) {
 	j := &c.journal
-	longest := j.syncTime
 	for _, point := range [...]*syncPoint{&j.asked, &j.syncing} {
 		if point.stamp != 0 {
 			longest = max(longest, c.since(point.askedAt))

@@ -9,7 +9,7 @@ import (
 )
 
 func TestALinkUsesOnePathAndSkipsThoseThatAreDown(t *testing.T) {
-	l := newPeerLink(Config{}, verify.Seat{Identity: "b"}, nil, nil)
+	l := newPeerLink(Config{}, verify.Seat{Identity: "b"}, nil)
 	for _, p := range l.tcp {
 		p.setConn(nil, func() {})
 	}

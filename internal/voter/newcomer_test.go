@@ -8,7 +8,7 @@ import (
 
 func TestASwapTakesUpTheLinkThatWasOpenedForIt(t *testing.T) {
 	seat := verify.Seat{Name: "b", Identity: "d", Address: "d.example:7400"}
-	early := newPeerLink(Config{}, seat, nil, nil)
+	early := newPeerLink(Config{}, seat, nil)
 	ls := &links{early: early}
 	ls.members.Seats[1] = verify.Seat{Name: "b", Identity: "b"}
 	swap := Swap{Seat: "b", Identity: seat.Identity, Address: seat.Address}

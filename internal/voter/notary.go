@@ -139,13 +139,6 @@ func (s *session) keepNotarising(ctx context.Context) error {
 	}
 }
 
-// connecting comes before a new connection to a peer carries anything.
-func (v *Voter) connecting() {
-	if s := v.session.Load(); s != nil && s.notarised {
-		s.step(s.core.Connecting)
-	}
-}
-
 func (v *Voter) notaryStatus(r consensus.Report) NotaryStatus {
 	status := v.notary.status()
 	status.Record = v.Record()

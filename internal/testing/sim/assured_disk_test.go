@@ -82,7 +82,7 @@ func TestAMarkThatWentBackInAShortSilenceStartsNoSecondHistory(t *testing.T) {
 	marked.notary.gone = true
 	s.pass(100 * ms) // until no message of their first lives is under way
 
-	marked.revertTo(memory, true)
+	marked.revertTo(memory)
 	restored.disk, restored.notary.Records, restored.whole, restored.notaryWentBack = backup, records, nil, true
 	restored.reboot()
 	switchOn(restored)

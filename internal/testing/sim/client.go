@@ -66,4 +66,7 @@ func (w *world) placed(m *machine, p consensus.Placed) {
 			w.clients.receipt(m, m.placedAt)
 		}
 	}
+	if p.Indexes == nil {
+		delete(w.clients.at, p.Batch)
+	}
 }

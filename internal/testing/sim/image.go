@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -19,11 +18,8 @@ type image struct {
 	process  *process // nil if it was down
 	unread   []consensus.Envelope
 
-	notary   *notaryHost
-	former   former
-	keeper   *notaryHost // of its record
-	record   notary.RecordID
-	recorded uint64 // the syncs that the notary had recorded then
+	notary *notaryHost
+	former former
 }
 
 // unreadFor is how long after an image a message can have been in the machine's buffers.
@@ -36,11 +32,6 @@ func (m *machine) mayTakeImage() bool {
 
 func (m *machine) takeImage() *image {
 	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former}
-	if m.notary != nil {
-		binding := m.firstRequest().Binding
-		i.keeper, i.record = m.keeper(binding), binding.Record
-		i.recorded = i.keeper.Records[i.record].Digest.Syncs
-	}
 	if m.process != nil {
 		i.process = m.clone()
 	}
@@ -57,13 +48,8 @@ func (p *process) clone() *process {
 	return q
 }
 
-// outrun reports that the notary has recorded more than all the syncs that the image can have under way.
-func (i *image) outrun() bool {
-	return i.keeper.Records[i.record].Digest.Syncs > i.recorded+notary.MaxFrom+1
-}
-
-// revertTo puts a running machine back. Its connections outlast that only if reconnects is false.
-func (m *machine) revertTo(i *image, reconnects bool) {
+// revertTo puts a running machine back. Its connections outlast that.
+func (m *machine) revertTo(i *image) {
 	w := m.w
 	w.note("memories reverted", m.identity, i.at)
 	m.crash()
@@ -87,18 +73,13 @@ func (m *machine) revertTo(i *image, reconnects bool) {
 		m.callNotary()
 	}
 	m.later(0, m.apply)
-	m.step(func(now consensus.Clock) {
-		if reconnects {
-			m.core.Connecting(now)
-		}
-	})
+	m.step(func(consensus.Clock) {})
 	for _, e := range slices.Clone(i.unread) {
 		m.deliver(e.Peer, e.Message)
 	}
 }
 
-// startImages snapshots running machines, and puts them back. Progress is demanded only after a return that the notary
-// can see: before that, a leader may send a second proposal for one slot, which can stop the log and must not fork it.
+// startImages snapshots running machines, and puts them back to any moment.
 func (w *world) startImages() {
 	w.whileFaulty(pick(w, 25*ms, 80*ms), func() {
 		all := w.oneIn(2)
@@ -110,13 +91,12 @@ func (w *world) startImages() {
 	})
 	w.whileFaulty(pick(w, 60*ms, 200*ms), func() {
 		back, only := pick(w, 1, 1, 2, 4, 12), pick(w, nil, pick(w, w.machines...), pick(w, w.machines...))
-		unlimited := w.faults.unlimited() && w.now > w.lawless
 		for _, m := range w.machines {
 			if len(m.images) == 0 || m != only && (only != nil || w.oneIn(4)) {
 				continue
 			}
-			if i := m.images[max(0, len(m.images)-back)]; unlimited || i.outrun() && w.mayLose(m) {
-				m.revertTo(i, !unlimited || w.oneIn(2))
+			if i := m.images[max(0, len(m.images)-back)]; w.mayLose(m) {
+				m.revertTo(i)
 				if w.oneIn(3) { // It then runs for long before it is refused.
 					w.stopNotary(m)
 				}
@@ -144,8 +124,8 @@ func (w *world) stutter(m *machine) {
 	}
 	hide()
 	w.after(life, func() {
-		if !w.calm {
-			m.revertTo(i, false)
+		if !w.calm && slices.Contains(m.images, i) && w.mayLose(m) {
+			m.revertTo(i)
 			hide()
 		}
 	})

@@ -59,7 +59,7 @@ func TestACopyFromAmidAChangeOfNotaryIsRefused(t *testing.T) {
 		s.wantNextNotaries(m)
 		s.machines[c].halt()
 		s.pass(time.Second)
-		m.revertTo(image, true)
+		m.revertTo(image)
 		s.wantStandstill(4 * time.Second)
 		if !m.core.Disk().Lost {
 			t.Fatalf("a copy from %v into the change passes for current:\n%s", after, s.describe())
@@ -84,7 +84,7 @@ func TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused(t *testing.T) {
 		s.link(a, b, cut)
 		s.pass(time.Second) // until no message of their first lives is under way
 		for i, m := range s.machines[:c] {
-			m.revertTo(images[i], true)
+			m.revertTo(images[i])
 		}
 		s.net.streams = nil
 		s.link(a, b, 12*ms)

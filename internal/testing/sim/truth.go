@@ -71,11 +71,8 @@ func (t *truth) members() verify.Membership { return t.histories[len(t.histories
 func (t *truth) frontier(size uint64) verify.Frontier { return t.frontiers[size] }
 
 func (t *truth) sign(tail verify.Tail, seat int, key verify.PublicKey) verify.Signature {
-	// A machine that went back to an image can fill a batch's number again. Only one of those tails may then be certified.
 	if other, known := t.chains[tail.Chain]; known && other != tail {
-		if t.w.result.Stats["chains with two tails"]++; !t.w.reverted {
-			t.w.fail("P2", "one chain of values gave two tails: %+v and %+v", other, tail)
-		}
+		t.w.fail("P2", "one chain of values gave two tails: %+v and %+v", other, tail)
 	}
 	t.chains[tail.Chain] = tail
 	token := verify.Signature{Seat: uint8(seat), KeyID: verify.KeyID(seat, key), Bytes: tokenOf(tail)}
