@@ -36,8 +36,8 @@ now inherits the random number, and counts only beside a listed key that has the
 ### What stayed
 
 I expected to delete the lists of revocations. They stay for three reasons: they bar a key while the log is stopped, they are all that a client or a
-notary can keep current without a log, and a cluster must work beside the last release until its upgrade is finished. What went are reservations,
-the writing of noted certificates, the guesses by date, and the check of the clock before a revocation. The code as a whole grew, by the first list, new keys and signed reports.
+notary can keep current without a log, and a cluster must work beside the last release until its upgrade is finished. What went are
+the writing of noted certificates, and the guesses by date. Reservations and the check of the clock before a revocation went too, and came back for the sake of earlier rules ([wardens-6](bugs/wardens-6.md), [badges-4](bugs/badges-4.md)). The code as a whole grew, by the first list, new keys and signed reports.
 
 ### A renewal replaces the key
 

@@ -12,20 +12,36 @@ import (
 
 func TestAnOlderCAFileLetsNobodyBackInEvenAfterARestart(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: true}) // Under later rules a voter logs what its file revokes.
+	t.Run("under earlier rules", func(t *testing.T) { putBackAnOlderCAFile(t, true, false) })
+	t.Run("while the log is stopped", func(t *testing.T) { putBackAnOlderCAFile(t, false, true) })
+	t.Run("while the log runs", func(t *testing.T) { putBackAnOlderCAFile(t, false, false) })
+}
+
+func putBackAnOlderCAFile(t *testing.T, earlierRules, stopped bool) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: earlierRules})
+	running := c.Voters
+	if stopped {
+		running = c.Voters[:1]
+		c.Voters[1].Stop()
+		c.Voters[2].Stop()
+	}
 	a, alice := c.Voters[0], t.TempDir()
 	testkit.Must(t, os.CopyFS(alice, os.DirFS(c.UserDir("alice"))))
 	older, err := os.ReadFile(filepath.Join(alice, pki.CAFile))
 	testkit.Must(t, err)
 	revokeByFile(t, c, "alice")
-	awaitFiles(t, c, c.Voters)
+	awaitFiles(t, c, running)
 
 	testkit.Must(t, os.WriteFile(filepath.Join(a.Dir, pki.CAFile), older, 0o600))
 	for range 2 {
-		c.AwaitAlarm("a", "credential_unusable")
+		if earlierRules || stopped { // Otherwise the log gets the revocation, and then the file need not have it.
+			c.AwaitAlarm("a", "credential_unusable")
+		}
 		c.MustFail(exitUnhealthy, []string{"--connection", alice, "health", a.Address}, "refused this credential")
 		a.Stop()
-		a.Start()
-		a.AwaitReady()
+		if a.Start(); !stopped {
+			a.AwaitReady()
+		}
 	}
 }

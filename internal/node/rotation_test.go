@@ -164,11 +164,20 @@ func TestAVoterWhoseCertificateExpiredReturnsOnceItIsRenewed(t *testing.T) {
 
 func TestCredentialTroubleRaisesAlarms(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: true}) // Under later rules a voter logs what its file revokes.
+	t.Run("under earlier rules", func(t *testing.T) { troubleCredentials(t, true) })
+	t.Run("under the newest", func(t *testing.T) { troubleCredentials(t, false) })
+}
+
+func troubleCredentials(t *testing.T, earlierRules bool) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}, FourthRules: earlierRules})
 	ca := filepath.Join(c.Voters[2].Dir, "ca.pem")
 	stale, _ := os.ReadFile(ca)
 	c.MustRun("credentials", "--dir", c.Dir, "renew", "a", "--lifetime", "48h")
 	revokeByFile(t, c, "alice")
+	if !earlierRules { // The voters log a revocation by themselves, so only a CA keeps their files apart.
+		c.MustRun("credentials", "--dir", c.Dir, "rotate-ca", "begin", "--connection", "nowhere")
+	}
 	if err := errors.Join(os.WriteFile(ca, stale, 0o600), os.WriteFile(filepath.Join(c.Voters[1].Dir, "credential.pem"), nil, 0o600)); err != nil {
 		t.Fatal(err)
 	}

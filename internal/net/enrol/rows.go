@@ -71,6 +71,8 @@ type Holder struct {
 	Hosts   []string `json:"hosts,omitempty"`
 	// Start is the NotBefore, in Unix seconds, of the certificate that the invitation or the folder gives.
 	Start int64 `json:"start,omitempty"`
+	// Reserver is the copy of the operator's folder that is about to issue the name, before the log lists keys.
+	Reserver string `json:"reserver,omitempty"`
 	// Tenure is that of the certificate that the invitation gives.
 	Tenure pki.Tenure `json:"tenure,omitempty"`
 	// Token is the public half of an invitation.
@@ -154,6 +156,8 @@ type Key struct {
 	Published bool `json:"published,omitempty"`
 	// Replaces says that its first use ends the keys before it.
 	Replaces bool `json:"replaces,omitempty"`
+	// Beside spares those of other serial numbers. The operator's folder would have published this key, so a copy of the root may have made it.
+	Beside bool `json:"beside,omitempty"`
 	// Rekeyed counts the changes of key under its serial number that have led to this one.
 	Rekeyed int `json:"rekeyed,omitempty"`
 }
@@ -201,6 +205,9 @@ func (h Holder) Encode() []byte {
 
 // IsInvited reports whether the row holds an invitation that nobody has used.
 func (h Holder) IsInvited() bool { return len(h.Token) > 0 && len(h.Keys) == 0 }
+
+// IsReserved reports whether the operator's folder has asked for the name, and has not said that it issued it.
+func (h Holder) IsReserved() bool { return h.Reserver != "" && h.Start == 0 && len(h.Keys) == 0 }
 
 // NewestTenure is the latest among the holder's certificates.
 func (h Holder) NewestTenure() pki.Tenure {

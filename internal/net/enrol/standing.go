@@ -155,6 +155,25 @@ func (h Holder) With(claim Claim, now int64) Holder {
 	return h
 }
 
+// WithLast returns the holder with the keys of a serial number behind all others.
+func (h Holder) WithLast(serial string) Holder {
+	of := func(wanted bool) []Key {
+		return slices.DeleteFunc(slices.Clone(h.Keys), func(key Key) bool { return (key.Serial == serial) != wanted })
+	}
+	h.Keys = append(of(false), of(true)...)
+	return h
+}
+
+// Confirm lets a key that an admin has published, or its renewal, end the holder's earlier ones. It reports whether that is news.
+func (h Holder) Confirm(published Key) (changed bool) {
+	for i := range h.Keys {
+		if key := &h.Keys[i]; key.Beside && (bytes.Equal(key.Fingerprint, published.Fingerprint) || key.Origin != nil && bytes.Equal(key.Origin, published.Fingerprint)) {
+			key.Beside, key.Replaces, changed = false, i > 0, true
+		}
+	}
+	return changed
+}
+
 // Renewed returns the holder after the renewal of the key at a place. A new key is listed beside that one until its
 // first use. So are the last few others that the same credential has asked for, since its holder may have taken one up.
 func (h Holder) Renewed(place int, next Key, now int64) Holder {
@@ -190,7 +209,8 @@ func (h Holder) AfterUse(used Key, now int64) (_ Holder, changed bool) {
 	own := leading(later[:kin], func(key Key) bool { return key.Rekeyed > used.Rekeyed })
 	used.Replaces = false
 	h.Keys = slices.Concat(h.Keys[:place], later[own:kin], []Key{used}, later[:own], later[kin:])
-	return h.replace(0, place+kin-own, now), true
+	spared := leading(h.Keys, func(key Key) bool { return used.Beside && key.Serial != used.Serial })
+	return h.replace(spared, place+kin-own, now), true
 }
 
 // leading counts the keys before the first that fails a test.

@@ -24,6 +24,7 @@ type draft struct {
 	facts   *state.Facts
 	now     int64 // the log's time
 	revoked pki.Revocations
+	issuing bool // the voters issue certificates
 	revokes bool // revoked has more than the log
 	rows    map[string][]byte
 	others  []verify.Change
@@ -33,7 +34,7 @@ type draft struct {
 
 func newDraft(facts *state.Facts, now int64) (*draft, error) {
 	logged, err := trustIn(facts)
-	return &draft{facts: facts, now: now, revoked: logged.Revoked.With(nil), rows: map[string][]byte{}}, err
+	return &draft{facts: facts, now: now, revoked: logged.Revoked.With(nil), issuing: len(logged.Issuers) > 0, rows: map[string][]byte{}}, err
 }
 
 func (d *draft) row(name string) verify.Fact {
@@ -82,6 +83,8 @@ func (d *draft) apply(claim enrol.Claim) enrol.Standing {
 	d.revoke(claim.Tenure.Implied(claim.Name))
 	holder = holder.Without(claim.Name, d.revoked)
 	claim.Replaces, d.exclusive = len(holder.Keys) > 0 && d.facts.Listing(), true
+	roles, _ := pki.ParseRoles(claim.Roles...)
+	claim.Beside = claim.Replaces && !claim.Published && d.issuing && !roles.Has(pki.Server|pki.Admin)
 	d.set(claim.Name, holder.With(claim, d.now))
 	return standing
 }
@@ -125,7 +128,7 @@ func inTurn(facts *state.Facts) verify.Change {
 // revoked learners off the roster, where each would keep its stripe and raise an alarm for a week.
 func (d *draft) dropRevoked() (changes []verify.Change) {
 	for row := range d.facts.Of(verify.FactHolder) {
-		if holder, _ := d.holder(row.Key); d.revoked.CoversName(row.Key, holder.NewestTenure()) {
+		if holder, _ := d.holder(row.Key); d.revoked.CoversName(row.Key, holder.NewestTenure()) && !holder.IsReserved() {
 			d.rows[row.Key] = nil
 		} else if holder.HasRevoked(row.Key, d.revoked) {
 			d.set(row.Key, holder.Without(row.Key, d.revoked))

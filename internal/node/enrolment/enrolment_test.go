@@ -204,7 +204,12 @@ func TestAnIssuingKeyMintsNobody(t *testing.T) {
 }
 
 func TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped(t *testing.T) {
-	c := startWith(t, testcluster.Options{ThirdRules: true}) // Under later rules a voter logs it unasked.
+	t.Run("by itself", func(t *testing.T) { revokeWhileTheLogIsStopped(t, false) })
+	t.Run("under earlier rules, once it is published", func(t *testing.T) { revokeWhileTheLogIsStopped(t, true) })
+}
+
+func revokeWhileTheLogIsStopped(t *testing.T, earlierRules bool) {
+	c := startWith(t, testcluster.Options{FourthRules: earlierRules})
 	c.atBank("delegate")
 	alice, a := c.JoinUser("alice", pki.Client), c.Voters[0]
 	c.Await(func() error {
@@ -223,8 +228,11 @@ func TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped(t *testing.T) {
 	c.Voters[1].Start()
 	c.Voters[2].Start()
 	c.AwaitVoting()
-	c.AwaitAlarm("", "ca_files_differ")
-	c.atBank("publish")
+	if earlierRules {
+		c.AwaitAlarm("", "ca_files_differ")
+		c.atBank("publish")
+	}
+	c.awaitLoggedRevocation(alice)
 	c.AwaitCleared("ca_files_differ")
 	c.awaitRefusedBy(alice, c.Voters...)
 }

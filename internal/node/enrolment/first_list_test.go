@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"tally/internal/net/pki"
+	"tally/internal/ops/site"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -82,4 +84,26 @@ func TestRenewingAnEarlierReleasesKeyGivesNobodyAnothersName(t *testing.T) {
 	c.mustBeShutOut(other.user("alice"))
 	c.offline("renew", "alice")
 	c.MustRun("--connection", c.user("alice"), "open", "100")
+}
+
+func TestTheFirstListPutsARenewedKeyBeforeItsRenewal(t *testing.T) {
+	c := startWith(t, testcluster.Options{FourthRules: true})
+	superseded := c.issue("alice")
+	c.atBank("renew", "alice")
+	current := c.user("alice")
+	c.atBank("delegate")
+	c.atBank("rotate-ca", "begin")
+	c.MustRun("credentials", "refresh", "--connection", current)
+	c.awaitGeneration(2, c.Voters...)
+	c.MustRun("upgrade", "finish", "--dir", c.bank)
+	for _, holder := range logtest.Must(site.Holders(c.Context(), c.Operator)).GetHolders() {
+		var serials []string
+		for _, key := range holder.GetKeys() {
+			serials = append(serials, key.GetSerial())
+		}
+		if slices.Equal(serials, []string{pki.Serial(certificateIn(superseded)), pki.Serial(certificateIn(current))}) && holder.GetGeneration() == 2 {
+			return
+		}
+	}
+	t.Errorf("alice's superseded key outranks the one in use:\n%s", c.MustRun("credentials", "holders"))
 }

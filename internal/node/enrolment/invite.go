@@ -2,9 +2,11 @@ package enrolment
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -23,7 +25,7 @@ func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv
 	response := new(tallyv1.InviteResponse)
 	return response, s.asAdmin(ctx, func(ctx context.Context, asker string) error {
 		if len(m.GetToken()) == 0 {
-			return s.checkEarlierIssue(ctx, m)
+			return s.reserve(ctx, asker, m)
 		}
 		invited, roles, err := holderOf(m)
 		if err != nil {
@@ -58,18 +60,32 @@ func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv
 	})
 }
 
-// checkEarlierIssue answers the command of an earlier release, which asks before it issues, and stops only at one code.
-func (s *Service) checkEarlierIssue(ctx context.Context, m *tallyv1.InviteRequest) error {
-	err := s.current(ctx)
-	facts, name := s.Replica.Facts(), m.GetName()
-	holder, taken := enrol.ParseHolder(facts.Get(verify.FactHolder, name))
-	switch {
-	case facts.Listing():
-		return connect.NewError(connect.CodeAlreadyExists, "the log lists no new key of an earlier release; issue with the tally command of this voter's")
-	case taken && (!m.GetSameHolder() || !slices.Equal(holder.Roles, m.GetRoles())):
-		return connect.Errorf(connect.CodeAlreadyExists, "%.64s already has a credential; choose another name, or revoke it first", name)
+// reserve keeps a name for the copy of the operator's folder that is about to issue it. Until the log lists keys, nothing
+// else stops a second copy. The command of an earlier release stops only at one code.
+func (s *Service) reserve(ctx context.Context, asker string, m *tallyv1.InviteRequest) error {
+	name := m.GetName()
+	roles, err := pki.ParseRoles(m.GetRoles()...)
+	if err = cmp.Or(err, config.CheckHolder(pki.Identity{Name: name, Roles: roles}, m.GetAddress())); err != nil {
+		return invalid(err)
 	}
-	return err
+	if err := s.current(ctx); err != nil {
+		return err
+	}
+	wanted := enrol.Holder{Roles: roles.Names(), Address: m.GetAddress(), Reserver: fmt.Sprintf("%.32s", cmp.Or(m.GetReserver(), "unnamed"))}
+	return s.change(ctx, asker, func(d *draft) error {
+		switch before, taken := d.holder(name); {
+		case d.facts.Listing():
+			return connect.NewError(connect.CodeAlreadyExists, "the log lists no new key of an earlier release; issue with the tally command of this voter's")
+		case slices.Equal(before.Roles, wanted.Roles) && (before.IsReserved() && before.Reserver == wanted.Reserver || m.GetSameHolder() && !before.IsInvited()):
+		case taken && !before.IsInvited():
+			return connect.Errorf(connect.CodeAlreadyExists, "%s already has a credential; choose another name, or revoke it first", name)
+		case roles.Has(pki.Client) && !m.GetSameHolder() && d.revoked.NameWasRevoked(name):
+			return connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(name).Error())
+		default:
+			d.set(name, wanted)
+		}
+		return nil
+	})
 }
 
 // checkInvitation keeps an admin who lacks the root key from making its equal or a voter, and from reaching anybody's accounts.

@@ -109,7 +109,7 @@ func (d *draft) publishNames(m *tallyv1.PublishRequest) {
 		case len(named.GetRoles()) == 0:
 			d.markUsed(name)
 		case d.facts.Listing(), d.revoked.CoversName(name, pki.Tenure(0).OrDated(start)):
-		case !taken || d.revoked.CoversName(name, holder.NewestTenure()):
+		case !taken || holder.IsReserved() || d.revoked.CoversName(name, holder.NewestTenure()):
 			d.set(name, enrol.Holder{Roles: named.GetRoles(), Address: holder.Address, Start: start.Unix()})
 		case start.Unix() > holder.Start: // Earlier releases revoke a name up to this, whichever clock was ahead.
 			holder.Start = start.Unix()
@@ -122,9 +122,14 @@ func (d *draft) publishNames(m *tallyv1.PublishRequest) {
 func (d *draft) publishKey(claim enrol.Claim, first bool) (welcome bool) {
 	claim.Published = true
 	holder, _ := d.holder(claim.Name)
+	if holder.Confirm(claim.Key) {
+		d.set(claim.Name, holder)
+	}
 	switch place := holder.Find(claim.Key); {
 	case !d.facts.Listing():
-		if first && !holder.HasSerial(claim.Serial) && !claim.IsRevoked(claim.Name, d.revoked) {
+		if first && holder.HasSerial(claim.Serial) { // The claims come oldest first.
+			d.set(claim.Name, holder.WithLast(claim.Serial))
+		} else if first && claim.End != 0 && !claim.IsRevoked(claim.Name, d.revoked) {
 			d.set(claim.Name, holder.Without(claim.Name, d.revoked).With(claim, d.now))
 		}
 	case place >= 0:

@@ -200,16 +200,32 @@ func TestARotationRevokesAKeyThatACopyOfTheRootHasMade(t *testing.T) {
 	c.MustRun("credentials", "--dir", copied, "--connection", "nowhere", "renew", "alice")
 	second := filepath.Join(copied, "users", "alice")
 	c.atBank("rotate-ca", "begin")
+	unrenewed := c.copyOf(second)
 	for _, folder := range []string{second, alice} {
 		c.MustRun("credentials", "refresh", "--connection", folder)
 	}
+	testkit.Must(t, os.WriteFile(filepath.Join(unrenewed, pki.CAFile), logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+	c.awaitEndOf(unrenewed, c.Voters...) // By then the second key's use has ended all that it will.
 	if holders := c.MustRun("credentials", "holders"); !strings.Contains(holders, pki.Serial(certificateIn(second))) {
 		t.Errorf("the second key is not shown:\n%s", holders)
 	}
 	c.atBank("rotate-ca", "finish")
 	c.awaitRefusedBy(second, c.Voters...)
-	c.MustRun("--connection", c.issue("alice", "--same-holder"), "submit", "back") // The second key may have replaced hers.
-	c.awaitRefusedBy(second, c.Voters...)
+	c.MustRun("--connection", alice, "submit", "still here")
+}
+
+func TestAUsersKeyFromAnOldCopyOfTheFolderEndsHerLastOnceItIsPublished(t *testing.T) {
+	c := startPlain(t)
+	alice := c.issue("alice")
+	old := cluster{c.Cluster, t, c.copyOf(c.bank)}
+	c.atBank("delegate")
+	old.offline("renew", "alice")
+	second := old.user("alice")
+	c.MustRun("--connection", second, "submit", "beside")
+	old.atBank("publish")
+	c.MustRun("--connection", second, "submit", "alone")
+	testkit.Must(t, os.WriteFile(filepath.Join(alice, pki.CAFile), logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+	c.awaitEndOf(alice, c.Voters...)
 }
 
 func TestAFormerClientsNameGoesOnlyToTheSameHolder(t *testing.T) {

@@ -84,18 +84,19 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 		return "", err
 	}
 	untold := a.tell(ctx, s, dir)
-	if untold == nil {
-		untold = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-			return site.CheckFree(ctx, cluster, holder)
-		})
-	}
 	if errors.Is(untold, pki.ErrOldCopy) {
 		return "", untold
 	}
-	switch err := s.CheckIssue(holder); {
-	case err != nil:
+	if err := s.CheckIssue(holder); err != nil {
 		return "", err
-	case errors.Is(untold, site.ErrNameTaken):
+	}
+	if untold == nil {
+		untold = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
+			return s.Claim(ctx, cluster, holder)
+		})
+	}
+	switch {
+	case errors.Is(untold, site.ErrNameTaken), errors.Is(untold, operator.ErrNameTaken):
 		return "", untold
 	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.Client):
 	case delegated(s), !s.Listing():

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,10 @@ const settling = time.Second
 
 // provingTime bounds the wait for the proof of a revocation.
 const provingTime, provingPoll = 5 * time.Second, 100 * time.Millisecond
+
+// clockPatience is how long a revocation in the folder waits to compare this host's clock with the voters'.
+// Earlier releases would refuse the name's next certificate until the date of one that is far ahead.
+const clockPatience = 2 * time.Second
 
 func (a *app) revokeCommand() *cobra.Command {
 	return &cobra.Command{
@@ -83,9 +88,11 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 	// Once the folder holds a revocation, nothing takes it back. Why the log cannot be asked shows below.
 	var refusal error
 	var before int64
-	_ = a.asFoldersAdmin(ctx, s, dir, func(_ context.Context, c connection, _ *operator.Operator) error {
+	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
+		ctx, cancel := context.WithTimeout(ctx, clockPatience)
+		defer cancel()
 		before = c.Credentials.Trust().Revoked.TimeOf(target)
-		refusal = pki.CheckNotOwn(target, c.Credentials.Certificate())
+		refusal = cmp.Or(pki.CheckNotOwn(target, c.Credentials.Certificate()), s.CheckClock(ctx, cluster))
 		return nil
 	})
 	if refusal != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -32,11 +33,12 @@ type ListedKey struct {
 	Serial string `json:"serial"`
 	Source string `json:"source"`
 
-	claim *enrol.Claim // nil if the log has it
+	claim    enrol.Claim // only the name and serial number, if the log has it
+	doubtful bool
 }
 
 func toList(claim enrol.Claim, source string) ListedKey {
-	return ListedKey{claim.Name, claim.Roles, claim.Serial, source, &claim}
+	return ListedKey{Name: claim.Name, Roles: claim.Roles, Serial: claim.Serial, Source: source, claim: claim}
 }
 
 // Beside returns the operator's folder in which a user's lies, or else the working directory.
@@ -62,6 +64,7 @@ func (s *Site) DraftFirstList(logged *tallyv1.ListHoldersResponse, inUse []*x509
 		case sure:
 			met[id], list.Keys = true, append(list.Keys, key)
 		default:
+			key.doubtful = true
 			met[id], list.Doubtful = true, append(list.Doubtful, key)
 		}
 	}
@@ -71,7 +74,8 @@ func (s *Site) DraftFirstList(logged *tallyv1.ListHoldersResponse, inUse []*x509
 			// The end of a rotation has compared the keys of its old root with the records.
 			vetted := key.GetRoot() != 0 && int(key.GetRoot()) < pki.RootOf(oldestRoot)
 			if key.GetExpiresMs() > time.Now().UnixMilli() {
-				add(ListedKey{holder.GetName(), holder.GetRoles(), key.GetSerial(), "the log", nil}, key.GetInvited() || vetted || recorded(records, holder.GetName(), key))
+				claim := enrol.Claim{Name: holder.GetName(), Roles: holder.GetRoles(), Key: enrol.Key{Serial: key.GetSerial()}}
+				add(toList(claim, "the log"), key.GetInvited() || vetted || recorded(records, holder.GetName(), key))
 			}
 		}
 	}
@@ -164,9 +168,18 @@ func (s *Site) PublishFirstList(ctx context.Context, cluster *operator.Operator,
 	}
 	keys := enrol.Keys{First: true}
 	for _, key := range list.Keys {
-		if key.claim != nil {
-			keys.Claims = append(keys.Claims, *key.claim)
+		keys.Claims = append(keys.Claims, key.claim)
+	}
+	// A key's renewal ends those before it in its row, so they go in the order of their issue. Other copies are taken to be newer.
+	order := map[string]int{}
+	for i, issued := range s.authority.Issued() {
+		order[issued.Serial] = 1 + i
+	}
+	for _, key := range list.Keys {
+		if key.doubtful {
+			order[key.Serial] = math.MaxInt
 		}
 	}
+	slices.SortStableFunc(keys.Claims, func(a, b enrol.Claim) int { return cmp.Compare(order[a.Serial], order[b.Serial]) })
 	return s.publish(ctx, cluster, keys)
 }

@@ -3,10 +3,13 @@ package site
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
@@ -109,6 +112,13 @@ func (s *Site) Absorb(revoked pki.Revocations) { s.authority.Absorb(revoked) }
 // Save writes what the folder has learned, and gives every holder's folder the CA file.
 func (s *Site) Save() error { return s.spreadCA(s.authority.Save()) }
 
+// CheckClock refuses on a host whose clock is over a day ahead of every voter that answers.
+func (s *Site) CheckClock(ctx context.Context, cluster *operator.Operator) error {
+	_ = cluster.AskAVoter(ctx, func(operator.Registrar) error { return nil }) // with no answer there is nothing to compare
+	s.lead = cluster.ClockLead()
+	return s.checkClock()
+}
+
 // Holders returns what the log says of each name.
 func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.ListHoldersResponse, _ error) {
 	err := cluster.AskAVoter(ctx, func(voter operator.Registrar) (err error) {
@@ -121,8 +131,22 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 // ErrNameTaken marks a name that the log gives to somebody else.
 var ErrNameTaken = errors.New("already has a credential")
 
-// CheckFree fails if the log would not list a key that the folder is about to issue.
-func CheckFree(ctx context.Context, cluster *operator.Operator, h Holder) error {
+// Claim fails if a name that the folder is about to issue is somebody else's. A log that lists keys takes only the first
+// of two that are issued at once. An earlier one would take both, so there the name is reserved.
+func (s *Site) Claim(ctx context.Context, cluster *operator.Operator, h Holder) error {
+	if s.Listing() {
+		return checkFree(ctx, cluster, h)
+	}
+	host, _ := os.Hostname() // What cannot be read stays empty.
+	path, _ := filepath.Abs(s.dir)
+	reserver := fmt.Sprintf("%.8x", sha256.Sum256([]byte(host+"\x00"+path)))
+	return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
+		_, err := voter.Invite(ctx, &tallyv1.InviteRequest{Name: h.Name, Roles: h.Roles.Names(), Address: h.Address, SameHolder: h.SameHolder, Reserver: reserver})
+		return err
+	})
+}
+
+func checkFree(ctx context.Context, cluster *operator.Operator, h Holder) error {
 	listing, err := Holders(ctx, cluster)
 	for _, holder := range listing.GetHolders() {
 		vacant := holder.GetState() == "revoked" || holder.GetState() == "lapsed"

@@ -34,7 +34,7 @@ type InviteRequest struct {
 	LifetimeMs int64 `protobuf:"varint,6,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// Give a revoked client's name, and so its accounts, to the newcomer.
 	SameHolder bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
-	// Only the command of an earlier release sends it, and it has no effect.
+	// With no token, before the log lists keys: the copy of the operator's folder for which the name is kept.
 	Reserver string `protobuf:"bytes,8,opt,name=reserver,proto3" json:"reserver,omitempty"`
 	// The root's. They are needed for an admin, a voter, and a name that has been used.
 	Signatures    [][]byte `protobuf:"bytes,9,rep,name=signatures,proto3" json:"signatures,omitempty"`

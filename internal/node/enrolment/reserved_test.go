@@ -1,0 +1,47 @@
+package enrolment_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func TestANameThatOneCopyOfTheFolderHasReservedIsRefusedToAnother(t *testing.T) {
+	c := startWith(t, testcluster.Options{FourthRules: true}) // Later rules reserve nothing, and the next test covers both.
+	other, obstacle := cluster{c.Cluster, t, c.copyOf(c.bank)}, filepath.Join(c.bank, "users", "bob")
+	testkit.Must(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
+	testkit.Must(t, os.WriteFile(obstacle, nil, 0o600)) // So the first gets no further than the reservation.
+	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
+	other.failsAtBank(exitFailed, "issue bob --role client", "already has a credential")
+	testkit.Must(t, os.Remove(obstacle))
+	c.issue("bob")
+}
+
+func TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds(t *testing.T) {
+	for _, earlier := range []bool{true, false} {
+		t.Run(fmt.Sprint("earlier rules ", earlier), func(t *testing.T) {
+			c := startWith(t, testcluster.Options{FourthRules: earlier})
+			banks := []string{c.bank, c.copyOf(c.bank)}
+			for i := range 8 {
+				var issuing sync.WaitGroup
+				var issued atomic.Int32
+				for _, bank := range banks {
+					issuing.Go(func() {
+						if out := c.Run("credentials", "--dir", bank, "issue", fmt.Sprint("user-", i), "--role", "client"); out.Code == 0 {
+							issued.Add(1)
+						}
+					})
+				}
+				if issuing.Wait(); issued.Load() != 1 {
+					t.Fatalf("%d copies have issued user-%d", issued.Load(), i)
+				}
+			}
+		})
+	}
+}
