@@ -57,9 +57,15 @@ const spareTime = 2 * time.Second
 // believe returns an answer that is proved, or on which two voters agree, or else fails. Only a reader that
 // has asked for it gets one node's word, and the answer then names that node.
 func believe[T any, P verifiedAnswer[T]](ctx context.Context, r *Reader, fresh Freshness, q question[T]) (none T, _ error) {
+	if err := fresh.check(); err != nil {
+		return none, err
+	}
 	var doubt error
 	if !r.unproved {
 		a, err := put(ctx, r, fresh, false, q)
+		if refusal(err) {
+			a, err = confirmRefusal(ctx, r, fresh, q, err)
+		}
 		if err == nil && a.open != nil {
 			a, err = confirm(ctx, r, a, q)
 		}
@@ -89,9 +95,6 @@ func believe[T any, P verifiedAnswer[T]](ctx context.Context, r *Reader, fresh F
 
 // put returns the first answer of the reader's own nodes.
 func put[T any](ctx context.Context, r *Reader, fresh Freshness, unproved bool, q question[T]) (reply[T], error) {
-	if err := fresh.check(); err != nil {
-		return reply[T]{}, err
-	}
 	return ask(ctx, r, asking(r, demand{Freshness: fresh, unproved: unproved}, q))
 }
 
@@ -107,11 +110,8 @@ func asking[T any](r *Reader, d demand, q question[T]) reading[reply[T]] {
 
 // confirm replaces an answer that is not proved by that of two voters.
 func confirm[T any](ctx context.Context, r *Reader, said reply[T], q question[T]) (reply[T], error) {
-	if r.unconfirmed != nil {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, spareTime)
-		defer cancel()
-	}
+	ctx, cancel := r.timeForVoters(ctx)
+	defer cancel()
 	if said.ofVoters != nil {
 		q = said.ofVoters
 	}
@@ -120,4 +120,28 @@ func confirm[T any](ctx context.Context, r *Reader, said reply[T], q question[T]
 		err = fmt.Errorf("no proof covers %s, so it takes two voters: %w", said.open.what, err)
 	}
 	return agreed, err
+}
+
+// confirmRefusal gives the refusal of two voters, or else the reply of one that does not refuse.
+func confirmRefusal[T any](ctx context.Context, r *Reader, fresh Freshness, q question[T], refused error) (reply[T], error) {
+	ctx, cancel := r.timeForVoters(ctx)
+	defer cancel()
+	read := asking(r, demand{Freshness: fresh}, q)
+	p := poll[reply[T]]{Reader: r, read: func(ctx context.Context, n *node) (reply[reply[T]], error) {
+		a, err := read(ctx, n)
+		return reply[reply[T]]{value: a}, err
+	}}
+	a, err := p.run(ctx)
+	if !settled(err) {
+		err = fmt.Errorf("%w: two voters do not confirm this refusal: %s; %s", ErrUnavailable, refused.Error(), err.Error())
+	}
+	return a.value, err
+}
+
+// timeForVoters is short for a reader that can do without them.
+func (r *Reader) timeForVoters(ctx context.Context) (context.Context, context.CancelFunc) {
+	if r.unconfirmed == nil {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, spareTime)
 }

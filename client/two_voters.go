@@ -93,6 +93,7 @@ type poll[T any] struct {
 	silent   bool // a third voter was waited for in vain
 	heard    []reply[T]
 	failures []error
+	refusals []error
 	lesser   *reply[T] // agreed, but a third voter may make it final
 }
 
@@ -144,7 +145,7 @@ func (p *poll[T]) run(ctx context.Context) (none reply[T], _ error) {
 			if err := p.usable(); err != nil {
 				return none, err
 			}
-			if got.err != nil && settled(got.err) {
+			if got.err = p.weigh(got.err); got.err != nil && settled(got.err) {
 				return none, got.err
 			}
 			if got.err != nil {
@@ -165,6 +166,16 @@ func (p *poll[T]) run(ctx context.Context) (none reply[T], _ error) {
 		return *p.lesser, nil
 	}
 	return none, p.failure()
+}
+
+// weigh lets a refusal stand only if another voter has given the same kind. Callers act on one as on any answer.
+func (p *poll[T]) weigh(err error) error {
+	same := func(other error) bool { return errors.Is(other, ErrDenied) == errors.Is(err, ErrDenied) }
+	if !refusal(err) || slices.ContainsFunc(p.refusals, same) {
+		return err
+	}
+	p.refusals = append(p.refusals, err)
+	return unsettled(err)
 }
 
 // hear takes one voter's answer, and returns what it settles.

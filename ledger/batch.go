@@ -110,6 +110,8 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		return b.haltRun(x, c)
 	case c.Paid != Digest(r[batchPaidAt:]):
 		return Result{Code: BatchChanged}
+	case earlierSender && b.widensWaiver(x, c): // It may have waived all payments so far, and with them this very file under another name.
+		return Result{Code: Denied}
 	case c.Lines > 0 && twin != 0 && twin >= c.Waived:
 		return Result{Code: Overlap, Entry: twin}
 	case c.Lines > 0 && gap != 0 && earlierSender: // It would take TooOld for a reason to try again.

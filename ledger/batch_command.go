@@ -33,6 +33,7 @@ type BeginRun struct {
 	Lines uint32
 	// Waived is an index. Equal payments and files in the entries below it do not stop this batch.
 	// The batch keeps the highest of this and of Compared for as long as File is the same.
+	// From version 5 on a run that raises it is [Denied] if it has neither Compared nor Asked.
 	Waived uint64
 	// Compared is an index. The sender has compared the run's lines with every payment below it that is not waived:
 	// by an [OverlapQuery], and in histories up to the [BatchState.Forgotten] that it read after that.

@@ -86,7 +86,9 @@ func (b *bank) plan(owner, batch string, file ...ledger.Command) (_ *run, left [
 func (b *bank) start(want ledger.Code, batch string, waived uint64, file ...ledger.Command) *run {
 	b.t.Helper()
 	r, _ := b.plan("ann", batch, file...)
-	r.begin.Waived = waived
+	if r.begin.Waived = waived; b.terms.Version >= 5 {
+		r.begin.Compared = max(r.begin.Compared, waived)
+	}
 	b.want(want, "ann", r.begin)
 	return r
 }

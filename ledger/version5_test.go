@@ -139,3 +139,17 @@ func TestASenderFromBeforeNamedBatchesIsTurnedAwayAtItsFirstQuestion(t *testing.
 		}
 	}
 }
+
+func TestASenderOfTheFifthReleaseWaivesNothingAfterTheSwitch(t *testing.T) {
+	t.Parallel()
+	b := newBankOf(t, 4, nil)
+	again := ledger.BeginRun{Batch: "feb", Run: 1, File: ledger.Digest{1}, Lines: 1, Waived: b.step.Index}
+	b.want(ledger.OK, "ann", again)
+	b.upgrade()
+	again.Run++
+	b.want(ledger.OK, "ann", again) // It resumes its batch.
+	b.want(ledger.OK, "ann", ledger.RunLine{Run: again.Run, Turn: 1, Command: pay(10, 20, 5)})
+	again.Batch, again.Run, again.Waived = "febuary", 3, b.step.Index+1
+	b.want(ledger.Denied, "ann", again)
+	b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "other", Run: 4, File: ledger.Digest{2}, Lines: 1})
+}

@@ -42,6 +42,8 @@ type Step struct {
 	Index uint64
 	// Time is the entry's certified time in Unix milliseconds. It is the same on every node, and never goes back.
 	Time int64
+	// IDTime is the time in the id of a command's entry, in Unix milliseconds by its sender's clock. It is zero in a tick.
+	IDTime int64
 	// AttachmentSize is the length of the entry's attachment, which a thin learner knows too.
 	AttachmentSize int
 	// Lines starts empty. The machine appends one for each account that it changes, in any order, up to MaxLines.

@@ -155,6 +155,7 @@ func (a *Applier) execute(e verify.Entry) (result []byte) {
 		if a.step.AttachmentSize = len(e.Attachment); e.Withheld != nil {
 			a.step.AttachmentSize = int(e.Withheld.Size)
 		}
+		a.step.IDTime = e.ID.Time()
 		result = a.versioned.Execute(&a.step, submitter, e.Command)
 	} else {
 		result = a.machine.Apply(a.step.Index, submitter, e.Command)

@@ -1,9 +1,11 @@
 # answers-2: a resend was refused, and the first try was booked afterwards
 
 - **Found by** a model tester. A transfer ended as unknown. Under a new id it was refused, and its reference was "not booked". Then the paused voter that held the first try woke and booked it.
-- **Cause.** Both answers read as final, though only an id settles a try. `Book` had no way to send an id again.
-- **Fix.** A command's refusal, and a reference that is not found, say that an earlier try may still be booked. `Client.BookAs` sends a try again under its id.
-- **Not changed.** The first try can still be booked, once, and the refusal still exits 4. So the tester's script, which looks only at those two, still reports it.
-  To end that, the ledger would have to remember refused references, and refuse earlier ids under them.
-- **Tests.** `TestARefusalLeavesAnEarlierTryOpen`, `TestABookingThatFailsIsNotOKAndItsIDSettlesIt`.
-- **Cost.** One more line on standard error.
+- **Cause.** The ledger kept nothing of a refusal, so only an id settled a try. `Book` had no way to send an id again.
+- **Fix.** Version 5 keeps each refusal under a reference (`ledger/refusals.go`), and a try with an older id is `displaced`. Older means than the refused id or the log's time of the refusal, whichever is later.
+  A refusal that is dropped, after a day or beyond 131,072 of one owner, raises a floor for all that owner's references. `Client.BookAs` sends a try again under its id.
+  A new code would have been clearer, but the fifth release cannot decode one.
+- **What it cannot cover.** Two tries with no reference are two payments. A first try whose id is dated after the refusal, by a clock that is ahead by more than the time between the tries, looks like a later one.
+  "Not booked" is a read, and ends no try. The messages say so.
+- **Tests.** `TestARefusalUnderAReferenceEndsItsEarlierTries`, `TestARefusalThatIsDroppedStillEndsItsEarlierTries`, `TestABookingThatFailsIsNotOKAndItsIDSettlesIt`.
+- **Cost.** 32 bytes and two index entries for each refusal. A sender whose clock is slow must wait that long, at most a minute, before it tries a refused reference again.

@@ -63,3 +63,13 @@ func TestALateLineOfVersion4HidesNoPaymentAfterTheUpgrade(t *testing.T) {
 		w.wantPaid(999, 60)
 	}
 }
+
+func TestTheNotesOfABatchAndOfTheOneThatItRepeatsHideNoThirds(t *testing.T) {
+	w := start(t)
+	w.want(w.job("january", "1,3,1"), "ok")
+	w.want(w.job("extra", "1,2,1200,INV-2"), "ok")
+	w.want(w.job("january", "1,3,1 1,2,1200,INV-1"), "ok")
+	w.want(w.job("february", "1,2,1200,INV-3"), "ok")
+	w.want(repeats("january", w.job("february", "1,2,1200,INV-3 1,2,1200")), "1 of its unpaid lines")
+	w.wantPaid(2, 3600)
+}

@@ -95,8 +95,10 @@ func (j *Job) excuseRepeats(ctx context.Context, c *comparison, left []uint32, e
 		if !excused(entry) {
 			continue
 		}
-		if entries[i], hidden = hidden[0], hidden[1:]; excused(entries[i]) || lists(own, entries[i]) {
+		if entries[i], hidden = hidden[0], hidden[1:]; excused(entries[i]) {
 			entries[i] = 0
+		} else if lists(own, entries[i]) { // The ledger compares the notes of two batches, so those may have pushed out a third's.
+			entries[i], c.hiddenUntil = 0, c.excused
 		}
 	}
 	return err

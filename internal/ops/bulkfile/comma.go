@@ -2,7 +2,6 @@ package bulkfile
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -23,15 +22,11 @@ func (d *decoder) doubtCommas(r *row) (found doubt) {
 	for at := d.firstMovable(r.cells); at < len(r.cells); at++ {
 		for end := at + 2; end <= min(len(r.cells), at+maxPieces) && d.mayGoOn(r, at, end-1); end++ {
 			other, differs := d.joinCells(r, at, end)
-			switch column := d.columns[at]; {
-			case !differs:
-			case isAccount(column) && d.columns[at+1] != "memo": // Short accounts stand beside other numbers in every row.
-				account, _ := Format{DecimalMark: "."}.whole(other.cell, 64)
-				r.splits = append(r.splits, SplitAccount{Account: account, row: r.number, column: column, first: r.cells[at], returns: r.fields.GetReturn() != nil, joinedCell: other})
-			default:
-				if found = (doubt{twoReadings(column, r.cells[at], other.cell), other.inTotal}); !found.inTotal {
-					return found
-				}
+			if !differs {
+				continue
+			}
+			if found = (doubt{twoReadings(d.columns[at], r.cells[at], other.cell), other.inTotal}); !found.inTotal {
+				return found
 			}
 		}
 	}
@@ -174,54 +169,3 @@ func (r *row) isProse(from, to int) bool {
 	spaces := bytes.Count(r.text, []byte(", "))
 	return spaces > 0 && spaces < bytes.Count(bytes.TrimRight(r.text, ", \n"), []byte(",")) && bytes.Contains(r.between(from, to), []byte(", "))
 }
-
-// SplitAccount is one that a row names if it was typed with commas, as 101,500. The row is plain only if no such account is open.
-type SplitAccount struct {
-	Account uint64
-
-	row           int
-	column, first string
-	returns       bool
-	joinedCell
-}
-
-// Debited says that the row would pay from the account.
-func (s SplitAccount) Debited() bool { return s.column == "from" && !s.returns }
-
-// Doubt says why the row is refused if the account is open.
-func (s SplitAccount) Doubt() error {
-	err := lineError(s.row, twoReadings(s.column, s.first, s.cell))
-	if s.inTotal {
-		return orTotal(err)
-	}
-	return err
-}
-
-// SplitAccounts gives those that no control total has ruled out, in the order of their first rows.
-func (f *File) SplitAccounts() []SplitAccount { return f.splits }
-
-type splitKey struct {
-	account uint64
-	inTotal bool
-}
-
-func (b *builder) addSplit(s SplitAccount) {
-	if key := (splitKey{s.Account, s.inTotal}); !b.split[key] {
-		b.split[key], b.splits = true, append(b.splits, s)
-	}
-}
-
-// settleSplits drops those that a total rules out, and refuses one that the file itself opens.
-func (b *builder) settleSplits() error {
-	b.splits = slices.DeleteFunc(b.splits, func(s SplitAccount) bool { return s.inTotal && b.checked })
-	byNumber := func(s SplitAccount, account uint64) int { return cmp.Compare(s.Account, account) }
-	sorted := slices.SortedFunc(slices.Values(b.splits), func(s, other SplitAccount) int { return byNumber(s, other.Account) })
-	for _, opened := range b.opens {
-		if i, _ := slices.BinarySearchFunc(sorted, opened.first, byNumber); i < len(sorted) && sorted[i].Account-opened.first < opened.count {
-			return sorted[i].Doubt()
-		}
-	}
-	return nil
-}
-
-type accountRange struct{ first, count uint64 }

@@ -33,3 +33,14 @@ func TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment(t *testing.T) {
 	wantOutcome(t, hours+"100,101,Smith, John,40,1200\n", format, "add up to 40")
 	wantOutcome(t, memo+"100,101,flat 2,1200,417\n", format, "1 lines")
 }
+
+func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
+	const first, last = "amount,from,to,reference\n", "from,to,amount,reference\n"
+	wantOutcome(t, first+"7000,1000,101,500\n", Format{}, "line 2: its to could be 101 or 101,500")
+	wantOutcome(t, first+"7000,1000,101,500\n", Format{Total: "7000"}, "line 2: its to could be 101 or 101,500")
+	wantOutcome(t, first+"7000,1000,101,\"500\"\n", Format{}, "1 lines")
+	wantOutcome(t, last+"1000,101,500,7000\n", Format{}, "--total")
+	wantOutcome(t, last+"101,500,2000,4711\n", Format{}, "its from could be 101 or 101,500")
+	wantOutcome(t, last+"1,102,7000,417\n", Format{Total: "7000"}, "1 lines")
+	wantOutcome(t, last+"1,102,7000,INV-417\n1000,1002,7000,417\n", Format{}, "2 lines")
+}

@@ -132,9 +132,6 @@ func (s *sheet) take(r *row) error {
 	if err := s.addRow(r); err != nil {
 		return err
 	}
-	for _, split := range r.splits {
-		s.addSplit(split)
-	}
 	if err := s.weigh(r.number, r.doubt); err != nil || bytes.HasSuffix(r.text, []byte("\n")) {
 		return err
 	}

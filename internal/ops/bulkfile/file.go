@@ -62,8 +62,6 @@ type File struct {
 	// Lines lie end to end in large blocks. As slices of their own they took twice the memory.
 	blocks [][]byte
 	spans  []span
-
-	splits []SplitAccount
 }
 
 type span struct{ row, block, data, memo, end uint32 }
@@ -114,7 +112,7 @@ func Load(path string, format Format) (*File, error) {
 // Read reads a whole file. Its errors begin with the name.
 func Read(name string, text io.Reader, format Format) (*File, error) {
 	limited := &io.LimitedReader{R: text, N: maxBytes + 1}
-	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}, split: map[splitKey]bool{}}
+	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}}
 	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10), format)
 	switch {
 	case limited.N == 0:
@@ -154,8 +152,6 @@ type builder struct {
 	*File
 	control
 	references map[[16]byte]uint32 // the row of each, by its hash
-	split      map[splitKey]bool
-	opens      []accountRange
 }
 
 func (b *builder) read(in *bufio.Reader, format Format) (err error) {
@@ -179,10 +175,7 @@ func (b *builder) read(in *bufio.Reader, format Format) (err error) {
 	case b.Len() == 0:
 		return errors.New("holds no command")
 	}
-	if err := b.settle(format); err != nil {
-		return err
-	}
-	return b.settleSplits()
+	return b.settle(format)
 }
 
 // lineError is nil if err is.
@@ -240,9 +233,6 @@ func (b *builder) add(row int, c checked) error {
 		return lineError(row, fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, c.reference))
 	case c.reference != "":
 		b.references[c.key] = uint32(row)
-	}
-	if o, opens := c.plain.(ledger.Open); opens {
-		b.opens = append(b.opens, accountRange{o.Account, uint64(max(o.Count, 1))})
 	}
 	b.count(c.plain)
 	b.append(row, c.data, c.memo)

@@ -65,7 +65,6 @@ type row struct {
 	fields      *tallyv1.LedgerCommand
 	command     checked // unless it is a leg
 	doubt       doubt
-	splits      []SplitAccount
 	err         error
 }
 

@@ -147,8 +147,8 @@ func expiredAtOnce(err error, advice string) error {
 		"Check the clock, which shows %s. %s", err.Error(), time.Now().UTC().Format(time.RFC3339), advice)
 }
 
-// errOnlyThisTry goes with each refusal. No node can tell whether a voter that is out of reach holds an earlier try.
-var errOnlyThisTry = errors.New("that settles only this id: an earlier try whose outcome was unknown may still be booked, so run that one again with its --id")
+// errOnlyThisTry goes with each refusal. A voter that is out of reach may hold an earlier try, which only a reference ties to this one.
+var errOnlyThisTry = errors.New("an earlier try whose outcome was unknown may still be booked if it had no reference, or before tally upgrade finish, so run that one again with its --id")
 
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8

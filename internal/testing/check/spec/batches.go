@@ -102,6 +102,7 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 		overGap = denied
 	}
 	run.Waived, run.Compared, run.Asked = min(run.Waived, l.index), min(run.Compared, l.index), min(cmp.Or(run.Asked, l.index), l.index)
+	widens := run.Waived > 0 && (run.File != b.File || run.Waived > b.Waived)
 	if l.version < 5 || run.File == b.File {
 		run.Waived, run.Compared = max(run.Waived, b.Waived), max(run.Compared, b.Compared)
 	}
@@ -126,6 +127,8 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 	switch {
 	case run.Paid != b.chain:
 		return batchChanged
+	case overGap == denied && widens:
+		return denied
 	case run.Lines > 0 && twin > 0 && twin >= run.Waived:
 		l.entry = twin
 		return overlap

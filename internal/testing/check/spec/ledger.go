@@ -112,6 +112,7 @@ type Ledger struct {
 	index     uint64
 	submitter string
 	memoSize  int
+	idTime    int64
 	lines     []record.Line
 	entry     uint64 // with leg and done, the fields of its result
 	leg, done uint32
@@ -170,6 +171,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 	switch e.Kind {
 	case record.KindCommand:
 		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
+		l.idTime = IDTime(e.ID)
 		o.Code, o.Result = l.command(e.Command)
 	case record.KindFacts:
 		var timed bool

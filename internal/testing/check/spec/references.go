@@ -17,6 +17,7 @@ type namespace struct {
 	bookings map[string]past[*Booking]
 	blocks   [2][][]*Booking // the second are those that were dated ahead
 	floor    past[int64]
+	refused  map[string]int64      // the time before which ids are displaced. No schedule has so many that one is dropped.
 	spent    map[string]past[bool] // No schedule reaches the bound on these.
 }
 
@@ -38,7 +39,7 @@ type memory struct {
 
 func (m *memory) meet(name string) *namespace {
 	if m.names[name] == nil {
-		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}, spent: map[string]past[bool]{}}
+		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}, spent: map[string]past[bool]{}, refused: map[string]int64{}}
 		m.order = append(m.order, m.names[name])
 	}
 	return m.names[name]
@@ -69,6 +70,15 @@ func (l *Ledger) referenced(c Command) Code {
 	if c.Under == nil {
 		return l.execute(c)
 	}
+	code := l.once(c)
+	if l.version >= 5 && !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced}, code) {
+		refused := l.meet(l.submitter).refused
+		refused[c.Under.Text] = max(refused[c.Under.Text], l.idTime+1, min(l.time, l.idTime+60_000))
+	}
+	return code
+}
+
+func (l *Ledger) once(c Command) Code {
 	forgotten := c.Under.Date != NoDate && c.Under.Date <= l.Floor(l.submitter, latest)
 	switch known := l.Booking(l.submitter, c.Under.Text, latest); {
 	case known != nil && known.essence == c.essence():
@@ -81,6 +91,8 @@ func (l *Ledger) referenced(c Command) Code {
 		return invalid
 	case forgotten, l.Spent(l.submitter, c.Under.Text, latest):
 		return tooOld
+	case l.names[l.submitter] != nil && l.idTime < l.names[l.submitter].refused[c.Under.Text]:
+		return displaced
 	}
 	code := l.execute(c)
 	if code == OK {
