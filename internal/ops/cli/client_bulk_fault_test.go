@@ -62,7 +62,7 @@ func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing
 			if random.IntN(2) == 0 {
 				reference = fmt.Sprintf("%06d", len(rows))
 			}
-			rows, owed[payee] = append(rows, fmt.Sprintf("1,%d,%d,%s\n", payee, amount, reference)), owed[payee]+amount
+			rows, owed[payee] = append(rows, fmt.Sprintf("1,%d,\"%d\",%s\n", payee, amount, reference)), owed[payee]+amount
 		}
 	}
 	save := func(name string) string {
