@@ -17,6 +17,8 @@ type image struct {
 	lostTime time.Duration
 	process  *process // nil if it was down
 	unread   []consensus.Envelope
+	whole    []verify.PublicKey
+	said     int // how much the voters had said then
 
 	notary *notaryHost
 	former former
@@ -31,7 +33,7 @@ func (m *machine) mayTakeImage() bool {
 }
 
 func (m *machine) takeImage() *image {
-	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former}
+	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former, whole: slices.Clip(m.whole), said: len(m.w.said)}
 	if m.process != nil {
 		i.process = m.clone()
 	}
@@ -57,8 +59,11 @@ func (m *machine) revertTo(i *image) {
 	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
 	m.former = i.former
 	m.reverted, m.whole, w.reverted = true, nil, true
+	if !m.lacks(w.said[i.said:], func(s said) bool { return s.by == m }) {
+		m.whole = i.whole
+	}
 	m.harm()
-	if m == w.clocks.second { // as at a start, since no peer may have agreed with the image's clock
+	if m == w.clocks.second && (i.process == nil || !i.process.core.Report().Clock.Seconded) { // as at a start
 		m.skew = 0
 	}
 	if i.process == nil {

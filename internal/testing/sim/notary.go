@@ -136,14 +136,21 @@ func (m *machine) refused(how string, by notary.Binding) {
 }
 
 // doomed reports that a disk that has gone back is yet to lose its key, or may once a late call has arrived.
-// A notary that has forgotten it meanwhile hides the loss, and does not undo it.
+// A notary that has forgotten it meanwhile hides a loss, and does not undo it.
 func (m *machine) doomed() bool {
 	if m.notary == nil || !m.harmed {
 		return false
 	}
-	request := m.firstRequest()
-	answer, _, _ := m.keeper(request.Binding).Decide(m.identity, request)
-	return answer.Verdict != notary.Recorded || m.w.now <= m.lateCallLands
+	crashed := *m
+	crashed.disk.writes = m.disk.writes[:m.disk.synced]
+	requests := []notary.Request{crashed.firstRequest()}
+	if m.call != nil {
+		requests = append(requests, *m.call)
+	}
+	return m.w.now <= m.lateCallLands || slices.ContainsFunc(requests, func(r notary.Request) bool {
+		answer, _, _ := m.keeper(r.Binding).Decide(m.identity, r)
+		return answer.Verdict == notary.Stale || answer.Verdict == notary.Unknown && m.forgot(m.core.Disk().Key)
+	})
 }
 
 func (m *machine) openRecord() (binding notary.Binding) {
