@@ -40,6 +40,7 @@ func (r *Rig) Disaster(ctx context.Context, save func() error) error {
 	r.word.Lock()
 	r.stopped.Store(true)
 	r.word.Unlock()
+	r.suspendCensus()
 	disaster := &record.Disaster{Handovers: handovers.Answer.Handovers, Survivor: -1}
 	if len(lost) == 2 {
 		disaster.Survivor = voters[2].place
@@ -160,6 +161,14 @@ func (r *Rig) Succeed(ctx context.Context) error {
 		if err := r.join(ctx, n); err != nil {
 			return err
 		}
+	}
+	for _, seat := range successor.Membership.Seats {
+		r.must(keepDisk(r.bank("nodes", seat.Identity), firstDay))
+	}
+	if waived {
+		r.resumeCensus(0)
+	} else {
+		r.resumeCensus(disaster.Certified)
 	}
 	for i, target := range newcomers {
 		place := slices.IndexFunc(successor.Membership.Seats, func(s struct{ Identity string }) bool { return s.Identity == target.Name })

@@ -23,6 +23,7 @@ type node struct {
 	record.Target
 	place         int // of its seat, if it is a voter or a notary
 	notary        bool
+	prunes        bool
 	folder, marks string
 	host          *network.Host
 	disk          tracedisk.Control
@@ -67,6 +68,7 @@ func (r *Rig) start(n *node) {
 	n.trouble(0)
 	r.record.Update(func() { r.record.Starts++ })
 	r.record.Tell("%s starts", n.Name)
+	r.recount("a start of " + n.Name)
 }
 
 func (r *Rig) kill(n *node) {

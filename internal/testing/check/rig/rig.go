@@ -61,6 +61,7 @@ type Rig struct {
 	reservation     net.Listener
 	background      sync.WaitGroup
 	stop            context.CancelFunc
+	census          census
 
 	bereft     atomic.Pointer[node] // the voter or notary whose data a fault has destroyed, until its seat votes again
 	loss       sync.Mutex           // held from a voter's loss of data, change of build or the start of its swap, until the seat votes again
@@ -85,7 +86,7 @@ type Rig struct {
 
 // Start makes a cluster in dir and starts its nodes.
 func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig, error) {
-	r := &Rig{Dir: dir, plan: plan, record: rec}
+	r := &Rig{Dir: dir, plan: plan, record: rec, census: census{saved: receipts{}, due: make(chan string, 1)}}
 	r.mixed.Store(plan.Earlier != "")
 	r.rolling.Store(plan.Earlier == "")
 	r.upgraded.Store(plan.Earlier == "")
@@ -107,6 +108,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	})
 	r.background.Go(func() { r.attend(ctx) })
 	r.background.Go(func() { r.watchLearners(ctx) })
+	r.background.Go(func() { r.takeCensuses(ctx) })
 	return r, nil
 }
 
@@ -193,7 +195,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	settings := map[string]any{"mark_dir": n.marks, "thin": n.Thin}
 	// Seat b's later holders get neither setting, and so have to learn the archive's place from the log.
 	learns := r.Admin != nil && place == 1 && r.record.Disaster == nil
-	if r.record.Retention && !learns {
+	if n.prunes = r.record.Retention && !learns; n.prunes {
 		settings["archive"], settings["retain"] = r.bank("archive"), retain
 		if r.Admin == nil && !n.Learner && r.plan.Earlier == "" {
 			settings["retain"] = firstVotersRetain
@@ -291,6 +293,7 @@ func (r *Rig) operate(ctx context.Context, args ...string) error {
 
 func (r *Rig) run(ctx context.Context, binary string, args ...string) error {
 	output, err := process.Starter(r.network.StartOperator).Output(ctx, binary, args...)
+	r.recount("tally " + args[0])
 	if err != nil {
 		return fmt.Errorf("%w %s", err, output)
 	}

@@ -46,6 +46,9 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	if f.view == nil || len(p) == 0 {
 		return f.File.WriteAt(p, offset)
 	}
+	if err := f.checkWritable(offset, int64(len(p))); err != nil {
+		return 0, err
+	}
 	defer f.fs.auditor.writing()()
 	size, err := f.Size()
 	if err != nil {
