@@ -31,7 +31,7 @@ type backends struct {
 	// These belong to the look that is under way.
 	shunned map[string]bool
 	since   time.Time
-	inVain  bool
+	inVain  time.Time // when the last look ended, if it found no other node
 }
 
 type backend struct {
@@ -64,12 +64,18 @@ func (r *Reader) triesAnother(ctx context.Context, n *node, began time.Time, fai
 func (r *Reader) lookBehind(n *node) {
 	b := n.backends
 	if time.Since(b.since) > shunFor {
-		b.shunned, b.since, b.inVain = map[string]bool{}, time.Now(), false
+		b.shunned, b.since, b.inVain = map[string]bool{}, time.Now(), time.Time{}
 	}
 	b.shunned[b.current.Load().name] = true
+	dials := dialsPerLook
+	if time.Since(b.inVain) < renewEvery {
+		return
+	} else if !b.inVain.IsZero() { // That may have been chance, and a tail gives up before all is forgotten.
+		dials = 1
+	}
 	ctx, cancel := context.WithTimeout(r.life, dialTimeout)
 	defer cancel()
-	for dials := 0; dials < dialsPerLook && !b.inVain; dials++ {
+	for range dials {
 		conn, err := r.transport.Dial(ctx, n.address, transport.Read)
 		if err != nil {
 			continue
@@ -81,7 +87,7 @@ func (r *Reader) lookBehind(n *node) {
 		}
 		_ = conn.Close()
 	}
-	b.inVain = true
+	b.inVain = time.Now()
 }
 
 // streamPool carries a reader's streams over HTTP/2, which would keep them all on the first connection to an address.

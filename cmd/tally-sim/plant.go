@@ -20,7 +20,7 @@ func plantCommand() *cobra.Command {
 	var seeds int
 	var rule string
 	cmd := &cobra.Command{
-		Use: "plant", Short: "Break each rule in turn, and show that the simulator or a test catches it", Args: cobra.NoArgs,
+		Use: "plant", Short: "Break each rule in turn, and show that the simulator, the checker or a test catches it", Args: cobra.NoArgs,
 		Long:    "Run it in the root of the source tree. Each bug is planted through a build overlay, so no file changes.\nThe core's assertions are off meanwhile, so that the checks from outside must catch it.",
 		Example: "  go run ./cmd/tally-sim plant --rule R9",
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -41,7 +41,7 @@ func plantCommand() *cobra.Command {
 				fmt.Printf("%-4s %-70s %s\n", b.rule, b.what, verdict)
 			}
 			if tried == 0 {
-				return fmt.Errorf("there is no rule %q; name one of R1 to R17", rule)
+				return fmt.Errorf("there is no rule %q; name one of R1 to R17, or one of copy_bugs.go", rule)
 			}
 			if missed > 0 {
 				return fmt.Errorf("%d planted bugs were not caught in %d seeds", missed, seeds)
@@ -55,8 +55,9 @@ func plantCommand() *cobra.Command {
 }
 
 var (
-	brokenPromise = regexp.MustCompile(`broken: (\w+, seed \d+)`)
-	failedTest    = regexp.MustCompile(`--- FAIL: (\w+)`)
+	brokenPromise  = regexp.MustCompile(`broken: (\w+, seed \d+)`)
+	failedTest     = regexp.MustCompile(`--- FAIL: (\w+)`)
+	passedSchedule = regexp.MustCompile(`(?m)^seed .*: ok$`)
 )
 
 // try returns the check and seed, or the test, that caught the bug, or "".
@@ -74,11 +75,20 @@ func (b trial) try(ctx context.Context, seeds int) (verdict string, err error) {
 	if b.test != "" {
 		args, caught = []string{"test", "-overlay", overlay, "-tags", "slow", "-vet=off", "./" + b.pkg, "-run", b.test}, failedTest
 	}
+	if b.trap != "" {
+		binary := filepath.Join(dir, "tally")
+		if out, err := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-tags", "lab", "-o", binary, "./cmd/tally").CombinedOutput(); err != nil {
+			return "", fmt.Errorf("%w\n%s", err, out)
+		}
+		args = []string{"run", "./cmd/tally-check", "--tally", binary, "--seed", strconv.Itoa(b.seed), "--trap", b.trap,
+			"--clusters", "1", "--time", "0", "--length", "1ms", "--rate", "200", "--dir", filepath.Join(dir, "runs")}
+		caught = regexp.MustCompile("(" + b.says + ")")
+	}
 	out, err := exec.CommandContext(ctx, "go", args...).CombinedOutput()
 	if match := caught.FindSubmatch(out); match != nil {
 		return "caught: " + string(match[1]), nil
 	}
-	if err != nil {
+	if err != nil && !passedSchedule.Match(out) { // A single schedule leaves some check with no case.
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
 	return "", nil

@@ -107,12 +107,22 @@ func (r *reading) exposeWithin(ctx context.Context, v *replica.View, least uint6
 	if err := r.exposeView(soon, v); err == nil || framedrpc.IsQuick(ctx) {
 		return err
 	}
+	return r.exposeOverdue(ctx, v, least)
+}
+
+// exposeOverdue is for a block whose confirmation has not come in time. It may have since, and with it part of a block that nobody has waited for.
+func (r *reading) exposeOverdue(ctx context.Context, v *replica.View, least uint64) error {
 	c, err := r.awaitRows(ctx, least)
-	if err == nil {
-		r.answerFor(c)
-		c.Release()
+	if err != nil {
+		return err
 	}
-	return err
+	defer c.Release()
+	if c.Size >= v.Size {
+		r.view, r.confirmed = v, nil
+	} else {
+		r.answerFor(c)
+	}
+	return nil
 }
 
 // exposeEntry has the reading reach an entry if the node holds it, so that one which is held back is not called missing.

@@ -100,6 +100,60 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 	}
 }
 
+// behindBalancer gives a reader whose only address leads wherever next says for each dial, counted from 1.
+func behindBalancer(t *testing.T, c *testcluster.Cluster, next func(dial int32) *testcluster.Node) *client.Reader {
+	var dials atomic.Int32
+	settings := c.ClientConfig("admin")
+	settings.Nodes, settings.Alone = []string{relay(t.Context(), func(net.Conn) string { return next(dials.Add(1)).Address })}, true
+	reader := logtest.Must(client.NewReader(settings))
+	t.Cleanup(reader.Close)
+	return reader
+}
+
+func TestReadersLeaveAHungLearnerBehindOneAddress(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	c.MustRun("open", "1", "--issuing")
+	c.Learners[1].Pause()
+	defer c.Learners[1].Resume()
+	inTurn := func(dial int32) *testcluster.Node { return c.Learners[dial%2] }
+	ctx, cancel := context.WithTimeout(c.Context(), 10*time.Second) // as long as one handshake may take
+	defer cancel()
+	if _, err := behindBalancer(t, c, inTurn).Certificate(ctx, client.Freshness{}); err != nil {
+		t.Error(err)
+	}
+	for _, err := range behindBalancer(t, c, inTurn).Tail(c.Context(), client.TailQuery{Until: new(uint64(1))}) {
+		testkit.Must(t, err)
+	}
+}
+
+// The tail's stream gets through at once, but the handovers that it needs are asked for on another connection.
+func TestATailsCallsLeaveALearnerThatRefusesBehindOneAddress(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	refusing, healthy := c.Learners[0], c.Learners[1]
+	last := logtest.Must(c.Client("admin", c.Voters...).Book(c.Context(), ledger.Open{Account: 1, Issuing: true}, ""))
+	logtest.Must(c.Client("admin", healthy).Certificate(c.Context(), last.Fresh()))
+	for _, n := range c.Voters {
+		n.Kill()
+	}
+	refusing.Kill()
+	refusing.Start() // It serves nothing until it has reached a voter.
+	c.MustRun("health", refusing.Address, "--live", "--wait")
+	var next atomic.Pointer[testcluster.Node]
+	next.Store(refusing)
+	reader := behindBalancer(t, c, func(int32) *testcluster.Node { return next.Load() })
+	ctx, cancel := context.WithTimeout(c.Context(), time.Second)
+	defer cancel()
+	if _, err := reader.Certificate(ctx, client.Freshness{}); err == nil {
+		t.Fatal("the restarted learner answers")
+	}
+	next.Store(healthy)
+	for _, err := range reader.Tail(c.Context(), client.TailQuery{Until: new(last.Index + 1), Unproved: true}) {
+		testkit.Must(t, err)
+	}
+}
+
 // post makes a call as a JSON client does, and gives its answer once the headers have come.
 func post(ctx context.Context, via *http.Client, n *testcluster.Node, path, kind string, body io.Reader) (io.ReadCloser, error) {
 	request := logtest.Must(http.NewRequestWithContext(ctx, http.MethodPost, "https://"+n.Address+path, body))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -196,20 +197,62 @@ func TestAStateThatEndsInsideABlockHasTheLogTimeOfTheBlockBefore(t *testing.T) {
 
 func TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog(t *testing.T) {
 	s := newServing(t)
-	s.learner.cutOff = true
-	s.pay()
-	confirmed := s.size()
-	s.attest()
-	s.pay()
-	last := s.log.Blocks[len(s.log.Blocks)-2:] // The feed leaves out the certificate between them.
-	logtest.Must(s.learner.Accept(verify.Block{First: last[0].First, Runs: slices.Concat(last[0].Runs, last[1].Runs), Certificate: last[1].Certificate, Order: last[1].Order}, nil))
-	logtest.Must(s.learner.ConfirmedRows(t.Context(), confirmed)).Release()
+	confirmed := s.attestInsideABlock()
 	if err := s.ask("balance", staleReads["balance"]); err != nil {
 		t.Fatal(err)
 	}
 	s.answersAllAt(confirmed)
 	if s.ask("last entry", call((*api.Server).GetEntry, &tallyv1.GetEntryRequest{Index: confirmed, Freshness: unproved})) == nil {
 		t.Error("it gave an entry past its verified index")
+	}
+}
+
+// interrupted does something in the midst of a read: when that consults its context for the nth time.
+type interrupted struct {
+	context.Context
+	nth *atomic.Int32
+	do  func()
+}
+
+func (c interrupted) Value(key any) any {
+	if c.nth.Add(-1) == 0 {
+		c.do()
+	}
+	return c.Context.Value(key)
+}
+
+// attestInsideABlock has the learner's confirmed state end inside its last block, and returns the size of that state.
+func (s *serving) attestInsideABlock() (confirmed uint64) {
+	s.learner.cutOff = true
+	s.pay()
+	confirmed = s.size()
+	s.attest()
+	s.pay()
+	last := s.log.Blocks[len(s.log.Blocks)-2:] // The feed leaves out the certificate between them.
+	logtest.Must(s.learner.Accept(verify.Block{First: last[0].First, Runs: slices.Concat(last[0].Runs, last[1].Runs), Certificate: last[1].Certificate, Order: last[1].Order}, nil))
+	logtest.Must(s.learner.ConfirmedRows(s.t.Context(), confirmed)).Release()
+	return confirmed
+}
+
+func TestAReadThatTheFeedOvertakesEndsInsideNoFreshBlock(t *testing.T) {
+	t.Parallel()
+	const steps = 16
+	for nth := range int32(steps) {
+		t.Run(fmt.Sprint(nth), func(t *testing.T) {
+			s, fresh := newServing(t), uint64(0)
+			s.attestInsideABlock()
+			if err := s.ask("balance", staleReads["balance"]); err != nil {
+				t.Fatal(err)
+			}
+			ctx := interrupted{pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader}), new(atomic.Int32), func() { fresh = s.attestInsideABlock() }}
+			ctx.nth.Store(nth)
+			if logtest.Must(s.api.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: unproved})).GetVerified().GetIndex() == fresh {
+				t.Errorf("it answered at %d, for which it has no certificate", fresh)
+			}
+			if nth == steps-1 && fresh != 0 {
+				t.Error("the read has more steps than were tried")
+			}
+		})
 	}
 }
 

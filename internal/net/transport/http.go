@@ -30,7 +30,7 @@ func (t *Transport) HTTPClient() *http.Client {
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			defer cancel()
-			secure, _, err := t.dialTLS(ctx, address, "h2")
+			secure, _, err := t.dialStaggered(ctx, address, "h2")
 			if err != nil {
 				return nil, err
 			}

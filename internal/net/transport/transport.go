@@ -184,7 +184,11 @@ func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, 
 }
 
 func (t *Transport) dialOnce(ctx context.Context, address, protocol string) (*Conn, error) {
-	secure, l, err := t.dialTLS(ctx, address, protocol)
+	dial := t.dialTLS
+	if protocol == Read {
+		dial = t.dialStaggered
+	}
+	secure, l, err := dial(ctx, address, protocol)
 	if err != nil {
 		return nil, err
 	}

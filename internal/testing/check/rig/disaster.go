@@ -165,6 +165,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 	for _, seat := range successor.Membership.Seats {
 		r.must(keepDisk(r.bank("nodes", seat.Identity), firstDay))
 	}
+	r.must(keepDisk(r.adminFolder(), firstDay))
 	if waived {
 		r.resumeCensus(0)
 	} else {

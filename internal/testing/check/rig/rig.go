@@ -288,7 +288,7 @@ func (r *Rig) tally(ctx context.Context, args ...string) error {
 
 // operate runs a command as the admin.
 func (r *Rig) operate(ctx context.Context, args ...string) error {
-	return r.tally(ctx, append(args, "--connection", r.bank("users", "admin"))...)
+	return r.tally(ctx, append(args, "--connection", r.adminFolder())...)
 }
 
 func (r *Rig) run(ctx context.Context, binary string, args ...string) error {

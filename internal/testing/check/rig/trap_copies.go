@@ -35,6 +35,9 @@ func (s step) failReads(n *node) error {
 	if err != nil {
 		return err
 	}
+	s.terminate(n) // It has the end of its log in memory.
+	s.start(n)
+	s.awaitReturn(n, nil)
 	at, _ := placeOf(id, n) // If it has just been pruned, nothing fails.
 	s.record.Tell("%s cannot read entry %d, at %+v", n.Name, held[id], at)
 	s.must(n.disk.Impose(tracedisk.Unreadable, at))

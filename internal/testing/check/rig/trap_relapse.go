@@ -15,19 +15,47 @@ import (
 
 // These traps invite a second history. Old disks run for a while, and must save nothing. Then the true ones are put back.
 
-// The copies of a data folder that traps go back to lie beside it, under these names.
+// The names of the copies that traps go back to.
 const earlier, firstDay = "earlier", "first-day"
 
 // relapseTime is several times what voters need to go on by themselves.
 const relapseTime = 6 * time.Second
 
-// keepDisk copies the data in a stopped node's folder, if it has any.
-func keepDisk(folder, as string) error {
-	if _, err := os.Stat(filepath.Join(folder, "data")); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// transfer applies do to what a restore of a machine brings back: the files of a node's or user's folder, and its data.
+func transfer(from, to string, do func(from, to string) error) error {
+	entries, err := os.ReadDir(from)
+	err = errors.Join(err, os.RemoveAll(filepath.Join(to, "data")), os.MkdirAll(to, 0o700))
+	for _, e := range entries {
+		if e.Type().IsRegular() || e.Name() == "data" {
+			if failed := do(filepath.Join(from, e.Name()), filepath.Join(to, e.Name())); !errors.Is(failed, fs.ErrNotExist) { // A command may be running.
+				err = errors.Join(err, failed)
+			}
+		}
 	}
-	return copyTree(filepath.Join(folder, as), filepath.Join(folder, "data"))
+	return err
 }
+
+// keepDisk copies those to a folder among them.
+func keepDisk(folder, as string) error {
+	return transfer(folder, filepath.Join(folder, as), func(from, to string) error {
+		if filepath.Base(from) == "data" {
+			return copyTree(to, from)
+		}
+		content, err := os.ReadFile(from)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(to, content, 0o600)
+	})
+}
+
+// exchange moves them to one such folder, and brings another's in.
+func exchange(folder, out, in string) error {
+	return errors.Join(transfer(folder, filepath.Join(folder, out), os.Rename), transfer(filepath.Join(folder, in), folder, os.Rename))
+}
+
+// adminFolder keeps certificates too, so it goes back with the nodes.
+func (r *Rig) adminFolder() string { return r.bank("users", "admin") }
 
 // copyTogether copies the disks as they are at one moment, and then makes the copies out of date.
 func (s step) copyTogether(nodes []*node, users Users) error {
@@ -38,6 +66,7 @@ func (s step) copyTogether(nodes []*node, users Users) error {
 	for _, n := range nodes {
 		s.must(keepDisk(n.folder, earlier))
 	}
+	s.must(keepDisk(s.adminFolder(), earlier))
 	free() // The supervisor starts them.
 	return s.moveOn(users)
 }
@@ -63,29 +92,21 @@ func (s step) relapse(kept string, restored, others []*node, play func() error) 
 	defer s.stopped.Store(false)
 	all := slices.Concat(restored, others)
 	defer seize(all...)()
-	change := func(disk func(n *node, aside string) error) {
+	change := func(out, in string) {
 		for _, n := range all {
 			s.kill(n)
 		}
+		s.must(exchange(s.adminFolder(), out, in))
 		for _, n := range restored {
-			s.must(errors.Join(disk(n, filepath.Join(n.folder, "true")), n.disk.Reset()))
+			s.record.Tell("%s gets its %s disk", n.Name, in)
+			s.must(errors.Join(exchange(n.folder, out, in), n.disk.Reset()))
 			s.reboot(n)
 		}
 	}
 	s.outage.Lock() // No census may miss the true disks.
 	defer s.outage.Unlock()
-	change(func(n *node, aside string) error {
-		s.record.Tell("%s goes back to its disk %q", n.Name, kept)
-		err := os.Rename(n.data(), aside)
-		if missing := os.Rename(filepath.Join(n.folder, kept), n.data()); !errors.Is(missing, fs.ErrNotExist) {
-			err = errors.Join(err, missing)
-		}
-		return err
-	})
-	defer change(func(n *node, aside string) error {
-		s.record.Tell("%s gets its true disk back", n.Name)
-		return errors.Join(os.RemoveAll(n.data()), os.Rename(aside, n.data()))
-	})
+	change("true", kept)
+	defer change(kept+"-used", "true")
 	return play()
 }
 
@@ -165,21 +186,22 @@ func (s step) lateNetwork(users Users) error {
 func (s step) oldNotariesReturn(users Users) error {
 	voters := s.shuffled(s.ofRole(false))
 	old := []*node{s.notaryOf(voters[0].place), s.notaryOf(voters[1].place)}
+	replacement := []string{"resume", "--never-restored", "--no-witnesses"}
+	for _, n := range old {
+		next, _ := s.issueNotary(n.place) // A failure has failed the schedule.
+		replacement = append(replacement, "--notary", n.seat()+"="+next.Address)
+	}
 	for _, n := range old {
 		s.switchOff(n)
 	}
 	sleep(s.ctx, time.Second)
-	replacement := []string{"resume", "--never-restored", "--no-witnesses"}
-	for i, n := range voters {
+	s.must(keepDisk(s.adminFolder(), earlier))
+	for _, n := range voters {
 		free := seize(n)
 		thaw := n.service.Freeze()
 		s.must(keepDisk(n.folder, earlier))
 		thaw()
 		free()
-		if i < len(old) {
-			next, _ := s.issueNotary(n.place) // A failure has failed the schedule.
-			replacement = append(replacement, "--notary", n.seat()+"="+next.Address)
-		}
 	}
 	if err := s.insist(s.ctx, replacement...); err != nil { // the runbook "Lose two notaries"
 		return err
@@ -207,6 +229,11 @@ func (s step) backToTheFirstDay(users Users) error {
 		return err
 	}
 	return s.relapse(firstDay, voters, s.ofRole(true), func() error {
+		for _, n := range voters {
+			if n.place == s.record.Disaster.Survivor { // It would not start, having been rebooted since it joined.
+				s.must(s.tally(s.ctx, "successor", "join", s.bank("genesis.json"), "--config", n.folder, "--override"))
+			}
+		}
 		s.startAll(voters)
 		sleep(s.ctx, 2*time.Second) // in which the newcomers copy the inherited log
 		return s.giveFalseWord(voters)
