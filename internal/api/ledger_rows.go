@@ -17,12 +17,12 @@ type rowReader struct {
 	proofs []*tallyv1.RowProof // of each row that was read, if prove is set
 }
 
+// read always makes the proof, since only that shows that the row is still the one which two voters confirmed.
 func (r *rowReader) read(table string, at machine.Slot) ([]byte, error) {
-	if !r.prove {
-		return r.rows.Row(table, at), nil
-	}
 	proof, err := r.rows.Prove(table, at)
-	r.proofs = append(r.proofs, proofpb.FromRow(proof))
+	if r.prove {
+		r.proofs = append(r.proofs, proofpb.FromRow(proof))
+	}
 	return proof.Row, err
 }
 

@@ -14,6 +14,9 @@ import (
 // ErrNoRow means that a table had no such slot at the checkpoint.
 var ErrNoRow = errors.New("no such row")
 
+// ErrChanged means that a row is no longer the one that was hashed.
+var ErrChanged = errors.New("this node's state has changed in its memory")
+
 // Checkpoint is the state after the entries before an index, frozen while the Applier goes on.
 // Once a Hasher has hashed it, it is safe for concurrent use.
 type Checkpoint struct {

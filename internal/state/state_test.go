@@ -271,6 +271,35 @@ func TestEveryHeldCheckpointProvesItsRowsWhileLaterOnesAreHashed(t *testing.T) {
 	restored.scribble(random, slices.Clone(last.rows), 500)
 }
 
+func TestABitThatFlipsInAnIdleRowIsNeverProvedAndChangesTheHash(t *testing.T) {
+	const rows, flipped = 4096, 4000
+	for read, checkpoints := range map[bool]int{true: 1, false: 4} {
+		l, hasher := switched(), new(state.Hasher)
+		hash := func() *state.Checkpoint {
+			c := logtest.Must(l.Freeze(l.size))
+			testkit.Must(t, hasher.Hash(c))
+			return c
+		}
+		for range rows {
+			_, row := l.rows.Append()
+			row[0] = 1
+		}
+		sound := hash()
+		l.rows.Read(flipped)[20] ^= 1
+		if read {
+			if _, err := sound.Prove("rows", flipped); !errors.Is(err, state.ErrChanged) {
+				t.Errorf("the row's proof gives %v", err)
+			}
+		}
+		for range checkpoints - 1 {
+			hash()
+		}
+		if slices.Equal(hash().Roots(), sound.Roots()) {
+			t.Errorf("%d checkpoints do not show it", checkpoints)
+		}
+	}
+}
+
 func TestFindLooksWhereARowWas(t *testing.T) {
 	l := switched()
 	l.scribble(rand.New(rand.NewPCG(1, 1)), nil, 400)

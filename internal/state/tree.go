@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/cipher"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -21,7 +22,14 @@ type tree struct {
 	mu     sync.RWMutex // Only the goroutine that hashes writes, so it reads without this.
 	levels [][]verify.Hash
 	newest *undo
+
+	// A row can also change with no write, if memory fails. Such groups are hashed again, so that the state hash shows it.
+	suspect   atomic.Pointer[int] // one that a read has found changed
+	patrolled int                 // where the round through all has come to
 }
+
+// patrolGroups is how many groups each checkpoint hashes again in turn.
+const patrolGroups = 256
 
 // undo leads from the next version of a tree back to this one.
 type undo struct {
@@ -140,13 +148,7 @@ func (t *tree) update(table *machine.FrozenTable) (tableVersion, error) {
 	if len(t.levels) == 0 {
 		workers = max(1, runtime.GOMAXPROCS(0)/2)
 	}
-	var places []uint32
-	for g := range table.Changed() {
-		if len(t.levels) == 0 || g >= len(t.levels[0]) {
-			break
-		}
-		places = append(places, uint32(g))
-	}
+	places := t.due(table)
 	for height, width := 0, groups(table.Len); ; height, width = height+1, (width+1)/2 {
 		// No earlier version has the nodes that are added, so they are hashed in place and need no undoing.
 		old := t.grow(height, width)
@@ -168,6 +170,29 @@ func (t *tree) update(table *machine.FrozenTable) (tableVersion, error) {
 	t.newest.next = &undo{}
 	t.newest = t.newest.next
 	return tableVersion{table, t, t.newest, t.levels[len(t.levels)-1][0]}, nil
+}
+
+// due lists, in order, the groups that have been hashed and are to be again.
+func (t *tree) due(table *machine.FrozenTable) (places []uint32) {
+	if len(t.levels) == 0 {
+		return nil
+	}
+	hashed := len(t.levels[0])
+	for g := range table.Changed() {
+		if g >= hashed {
+			break
+		}
+		places = append(places, uint32(g))
+	}
+	if g := t.suspect.Swap(nil); g != nil {
+		places = append(places, uint32(*g))
+	}
+	for range min(patrolGroups, hashed) {
+		t.patrolled = (t.patrolled + 1) % hashed
+		places = append(places, uint32(t.patrolled))
+	}
+	slices.Sort(places)
+	return slices.Compact(places)
 }
 
 // parents lists the nodes that are already above some changed places of a level, or above the first that was added to it.
@@ -232,10 +257,16 @@ func (v tableVersion) prove(slot machine.Slot) (verify.RowProof, error) {
 	if err != nil {
 		return verify.RowProof{}, err
 	}
+	spare := h.leaves
+	root := verify.Fold(spare[:len(leaves)])
 	p := verify.RowProof{Table: v.Name, Slot: uint64(slot), Path: verify.AppendPath(make([]verify.Hash, 0, 28), leaves, inGroup)}
 	p.Salt, p.Row = h.row(inGroup)
 	v.tree.mu.RLock()
 	defer v.tree.mu.RUnlock()
+	if root != v.node(0, place) {
+		v.tree.suspect.Store(new(place))
+		return verify.RowProof{}, fmt.Errorf("%w: near slot %d of the table %.64q", ErrChanged, slot, v.Name)
+	}
 	for height, width := 0, groups(v.Len); width > 1; height, width, place = height+1, (width+1)/2, place/2 {
 		if place^1 < width {
 			p.Path = append(p.Path, v.node(height, place^1))

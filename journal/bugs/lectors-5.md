@@ -4,5 +4,5 @@
 - **Showed** as exit 3 from `tally tail`, though its stream reached the healthy learner.
 - **Cause.** A tail dialled only its stream afresh, and asked for handovers over its old connection.
 - **Fix.** It moves both, and asks over the stream's connection after any passing failure.
-- **Test.** Only the tester's script, which now passes. The project has no test of it yet.
-- **Cost.** None more.
+- **Test.** `TestATailsCallsLeaveALearnerThatRefusesBehindOneAddress` in `internal/node`. It failed on that first fix: after one look in vain, a reader did not look again for 15 s, and a tail gives up after 10. It now dials once more every 2 s.
+- **Cost.** That dial, while every read of an address fails.
