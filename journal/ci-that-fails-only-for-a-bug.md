@@ -39,3 +39,5 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | 48a8dd1d | Passed in 1,254 s, and landed | |
 | 0291d155 | Failed in 1,585 s, at a load of up to 310 | Three findings of the linter. A test of the client panicked, since a fix had given `headway.judge` a network call; that call has moved out. A planted bug no longer fitted its source. No test ran out of time |
 | c2d3cd07 | Failed in 1,448 s | The expected failure of proxy-1 alone. Its listener lacked a field that the orderly stop had added, so it did not show its bug |
+| e3252580 | Passed in 1,386 s | |
+| bb36b006 | Passed in 1,460 s, and landed | |
