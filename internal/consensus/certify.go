@@ -230,7 +230,9 @@ func (c *Core) rebase(top *link) {
 		l.certified, l.named = top.order.lanes[i], max(l.named, top.order.lanes[i])
 		l.holdThrough(l.certified)
 	}
-	if top.members != c.members {
+	if c.foresees() {
+		c.remember(top.members)
+	} else if top.members != c.members {
 		c.takeMembership(top)
 	}
 }

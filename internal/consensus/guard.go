@@ -98,9 +98,6 @@ func (c *Core) Meet(cert verify.Certificate) {
 // Heed takes a notary's certificate of a later epoch, which this voter cannot verify. It vetoes, and records no loss.
 func (c *Core) Heed(cert verify.Certificate) { c.guard.Heed(cert) }
 
-// Foresee is that of rollback.Guard.
-func (c *Core) Foresee(m verify.Membership) { c.guard.Foresee(m) }
-
 // Reverted reports that this voter's key has said or signed more than its mark and its disk hold. The core has then stopped.
 // The caller must record a loss of data, and start another.
 func (c *Core) Reverted() bool { return c.guard.Reverted() }
@@ -149,7 +146,7 @@ func (c *Core) checkCounts(seat int, m Message) Message {
 }
 
 // abstains reports that this voter neither leads nor takes its peers' votes for now. It may hedge, since that signs nothing.
-func (c *Core) abstains() bool { return c.clogged() || c.guard.Waits() }
+func (c *Core) abstains() bool { return c.clogged() || c.guard.Waits() || c.foresees() }
 
 // showWitnessed passes on a certificate beyond the log to those who signed it.
 func (c *Core) showWitnessed() {

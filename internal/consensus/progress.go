@@ -69,7 +69,7 @@ func (c *Core) judgeProgress() {
 	}
 	// A slow target says nothing of the next one, and a first one may be far off.
 	timed := p.target != Position{} || !c.base.order.next.Before(p.furthest)
-	if p.heard && timed && waited <= timing.Lagging() {
+	if p.heard && timed && waited <= timing.Lagging() && !c.foresees() {
 		p.lagging = false
 	}
 	p.following = p.following && !p.selfReliant
@@ -117,5 +117,5 @@ func (c *Core) excuse(behind bool) {
 // tries it too: it may have been retired, and then nobody writes to it.
 func (c *Core) following() bool {
 	stuck := c.since(c.progress.at) > c.cfg.Timing.Stuck()
-	return c.journal.started() && (c.progress.following || !c.voting() || stuck)
+	return c.journal.started() && (c.progress.following || !c.voting() || c.foresees() || stuck)
 }

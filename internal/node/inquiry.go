@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wait"
+	"tally/internal/consensus"
 	"tally/internal/net/enrol"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/tcp"
@@ -60,7 +63,21 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 		return false
 	}
 	call()
+	calls.Go(func() {
+		for pause := time.Second; wait.Sleep(ctx, pause); {
+			if n.copiesAlone() {
+				call()
+				pause = min(2*pause, answerTime)
+			}
+		}
+	})
 	inEachStandstill(ctx, func() verify.Certificate { return n.replica.View().Certificate }, call)
+}
+
+// copiesAlone reports an unproven voter with a notary that does not hear both peers. Its log moves while it copies, though theirs may wait for its word.
+func (n *node) copiesAlone() bool {
+	s := n.voter.Status()
+	return s.Notary.Used && !isProven(s) && slices.ContainsFunc(s.Seats[:], func(seat consensus.SeatReport) bool { return !seat.Heard })
 }
 
 // awaitIfAlive keeps the voter waiting from the first call of alive, if there is one, to the first of finish.
@@ -90,6 +107,7 @@ func (n *node) hearOut(ctx context.Context, ask question, address string, notice
 		<-ctx.Done()
 	case certificate.After(n.replica.View().Certificate.Tail):
 		n.voter.Hear(certificate, history)
+		n.voter.Foresee(history.Membership())
 	}
 }
 

@@ -110,13 +110,17 @@ func (l *notaryLink) planChange(ctx context.Context, next remote.Status) (none a
 	if n == nil && voter.Status().Notary.Marked {
 		return l.planFirst(ctx, next)
 	}
+	if n != nil && n.former.Load() != nil && record == (notary.Binding{}) && voter.Status().Notary.Marked {
+		return none, fmt.Errorf("this voter is still taking the notary at %s", n.kept.Address)
+	}
 	if n != nil && voter.HoldsListedKey() {
 		present := l.greet(ctx, n.inUse().Status().Address)
 		if present.Problem == nil && present.Notary == record.Notary {
-			if taking := n.appointed.Status().Address; taking != present.Address && taking != next.Address && l.greet(ctx, taking).Serves {
+			switch taking, changing := n.appointed.Status().Address, n.inUse() != n.appointed; {
+			case changing && taking == next.Address:
+			case changing && l.greet(ctx, taking).Serves:
 				return none, fmt.Errorf("this voter is still taking the notary at %s", taking)
-			}
-			if present.Address == next.Address {
+			case present.Address == next.Address:
 				return none, nil
 			}
 			return appointment.Former{Address: present.Address, Name: present.Name, Record: record.Record}, nil

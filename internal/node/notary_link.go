@@ -107,7 +107,7 @@ func (l *notaryLink) run(ctx context.Context) error {
 		}
 		l.asked.Store(true)
 		for wait.Sleep(ctx, time.Second) {
-			if n := l.notaries.Load(); n != nil && cmp.Or(n.inUse().Status().Problem, l.node.voter.Status().Notary.Err) != nil {
+			if l.inDoubt() {
 				l.askPeers(ctx)
 			}
 		}
@@ -124,6 +124,14 @@ func (l *notaryLink) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// inDoubt reports that the voter's notary is silent, or that it has none and may have lost the folder that named one.
+func (l *notaryLink) inDoubt() bool {
+	if n := l.notaries.Load(); n != nil {
+		return cmp.Or(n.inUse().Status().Problem, l.node.voter.Status().Notary.Err) != nil
+	}
+	return !l.node.voter.HoldsListedKey() && l.node.voter.Status().State != consensus.StateRetired
 }
 
 // askPeers finds a later notary than the book's. A voter copies no log while it waits for a notary at its start.

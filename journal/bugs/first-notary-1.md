@@ -15,4 +15,7 @@ To open the record after the appointment would not do, since a snapshot from bet
 **Test.** `TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused` in `internal/testing/sim`, and `TestASnapshotFromBeforeAFirstNotarysKeyIsListedIsRefused` in `internal/ops/operator`. Both were seen to fail before, the first with a fork.
 Seed 1298 now draws other faults, so the first test keeps the case.
 
+The simulator then found a fault of this fix, at seed 1029. A second notary could be appointed while the first was still being taken, which cost the voter its key. That is now refused, as amid any change.
+`TestAVoterTakesItsFirstNotaryWhollyBeforeAnyOther` was seen to fail without that.
+
 **Cost.** The voter pauses twice, and its notary keeps one more record. A first notary that comes by the settings, or a crash just after the appointment, needs both peers for a readmission.

@@ -14,3 +14,4 @@ The checker's operator keeps its resume only for a rebooted voter whose notary h
 **Cost.** See tylers-1. What still takes a resume is part of [sheriffs-2](sheriffs-2.md).
 
 **The checker's seed.** Its schedule depends on timing, and it does not pass reliably. It ran three times with an operator that takes no resume for a lost notary or disk, before the fix of tylers-1. None met this bug. One recovered, and two stopped with a voter restored, or a notary reset, just before a power cut, as in [sheriffs-2](sheriffs-2.md).
+With assured voters it ran three more times with that operator, and passed each time (inventory-64). Whether those runs met this bug is not known, so the tests above keep the case.

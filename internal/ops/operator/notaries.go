@@ -110,10 +110,10 @@ func (c *Cluster) notaryAt(address, name string) Node {
 }
 
 // resumesItself reports whether unproven voters need no operator: all three answer, and all are vouched for or two are assured.
-// One that still waits for its notary may yet be vouched for.
+// One that still waits for its notary, or has yet to learn of its seat, may yet be vouched for.
 func (c *Cluster) resumesItself() bool {
 	vouched := c.countVoters(func(n Node) bool {
-		return n.notary().GetVouches() || n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0
+		return n.notary().GetVouches() || n.notary().GetProblem() != "" || len(n.Status.GetVoter().GetKey()) == 0 || n.Status.GetVoter().GetSeat() == ""
 	})
 	assured := c.countVoters(func(n Node) bool { return n.notary().GetAssured() })
 	return !slices.ContainsFunc(c.Voters, func(n Node) bool { return n.notary() == nil }) && (vouched == len(c.Voters) || assured >= 2)

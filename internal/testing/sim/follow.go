@@ -62,7 +62,9 @@ func (m *machine) search() {
 		offer := source.Offer{Address: o.identity, Size: last(o.blocks).Size, Time: last(o.blocks).Time, Voter: true}
 		offers = append(offers, offer)
 		if offer.Time > head.Time {
-			m.hearsay = addressesOf(w.truth.history(offer.Size).Membership())
+			members := w.truth.history(offer.Size).Membership()
+			m.hearsay = addressesOf(members)
+			m.core.Foresee(members)
 		}
 		if m.chooser.Settles(head, offer) {
 			break

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
 )
 
@@ -101,6 +102,42 @@ func TestAnUnattendedStartDoesNotWaitForAnEmptyDiskToReachItsLastKey(t *testing.
 	s.noFeed, wiped.fetching = false, true
 	wiped.core.Foresee(s.report(a).Membership)
 	s.wantReceipts(5*time.Second, s.machines[a], s.machines[b])
+}
+
+func TestAnUnattendedStartDoesNotWaitForAnEmptyDiskToReachASwap(t *testing.T) {
+	t.Parallel()
+	for name, wipes := range map[string]int{"of a peer": a, "of its own": c} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newNotarised(t)
+			next := s.addMachine("c2")
+			next.notary = s.newNotary()
+			next.start()
+			s.pass(time.Second)
+			s.machines[a].step(func(consensus.Clock) {
+				must(0, s.machines[a].core.AskSwap(&consensus.Swap{Seat: "c", Outgoing: "c", Identity: "c2", Address: "c2", Key: next.core.Disk().Key}))
+			})
+			sitting := []*machine{s.machines[a], s.machines[b], next}
+			wantAllFit := func() {
+				if s.wantReceipts(5*time.Second, sitting[:c]...); !s.runUntil(s.now+5*time.Second, func() bool { return s.fit(next) }) {
+					t.Fatal(s.describe())
+				}
+			}
+			wantAllFit()
+			s.pace = time.Second // So no vote for a command is lost.
+			s.pass(1500 * ms)
+			s.haltAll()
+			s.cutAllPower(nil)
+			wiped := sitting[wipes]
+			wiped.disk, s.noFeed, s.pace = disk{}, true, 20*ms
+			switchOn(sitting...)
+			s.noFeed, wiped.fetching = false, true
+			wiped.core.Foresee(s.report(b).Membership)
+			s.wantReceipts(5*time.Second, s.machines[b])
+			wiped.fetching = false
+			wantAllFit()
+		})
+	}
 }
 
 func TestTheLoneVotesOfAnIdleLeaderAreNoLoss(t *testing.T) {

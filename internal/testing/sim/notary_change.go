@@ -25,7 +25,7 @@ func (m *machine) keeper(binding notary.Binding) *notaryHost {
 
 // changeNotary is tally notary replace beside a notary that answers, or for a voter that has none. It takes no turn, and waits for no peer.
 func (w *world) changeNotary(m *machine) {
-	if m.twin || !m.running() || m.keeper(m.binding) != m.notary {
+	if m.twin || !m.running() || m.former.notary != nil && m.former.binding == m.binding {
 		return
 	}
 	if m.notary != nil && !slices.ContainsFunc(m.disk.keys, func(key verify.PublicKey) bool { return rollback.Lists(m.core.Membership(), key) }) {
