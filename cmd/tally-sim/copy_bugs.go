@@ -12,8 +12,11 @@ const (
 	wentOn  = "goes on with the log on a restored disk"
 )
 
-var uncertified = breaks("witnesses", "keep no certificate at the notary", notaryRules,
-	"held, c verify.Certificate) verify.Certificate {", "held, c verify.Certificate) verify.Certificate {\nc = held")
+var unwitnessed = bug{"witnesses", "pass over a witness's certificate", []edit{
+	{guard + "forgotten_signature.go", "return g.loseIf(g.Exposes(cert))", "return false"},
+	{guard + "witness_wait.go", "*w = cert", "_ = cert"},
+	{"internal/voter/resume.go", "if core.Accounts(c.Tail) {", "if core.Accounts(c.Tail) || true {"},
+}}
 
 // copyBugs break the rules by which no copy is destroyed, and nothing goes on unless it can tell that all is well.
 var copyBugs = []trial{
@@ -29,9 +32,9 @@ var copyBugs = []trial{
 		"d.own, d.loaded = d.noted, true", "d.loaded = true"), test(retention, "TestARestartForgetsNoLoss")},
 	{breaks("notaries", "know a notary by its address", "internal/notary/appointment/identity.go",
 		"case keeps, name == id.name:", "case keeps, true:"), sprung(5, "crossed-notaries", resumed)},
-	{uncertified, sprung(15, "read-errors", "first-day: tally resume "+resumed)},
-	{uncertified, sprung(5, "old-notaries", resumed+"|"+wentOn)},
-	{breaks("witnesses", "pass over a learner's certificate", guard+"forgotten_signature.go", "g.Heed(cert)\n	return g.loseIf(g.Exposes(cert))", "return false"), sprung(5, "late-network", wentOn)},
+	{unwitnessed, sprung(15, "read-errors", "first-day: tally resume "+resumed)},
+	{unwitnessed, sprung(5, "old-notaries", resumed+"|"+wentOn)},
+	{unwitnessed, sprung(5, "late-network", wentOn)},
 	{breaks("successors", "drop a vote for another that is no decision", "internal/consensus/votes.go",
 		"return other.isDecided(j) && !v.isDecided(i)", "return !v.isDecided(i)"), test(successor, "TestOnlyADecisionOutweighs")},
 }
