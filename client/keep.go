@@ -14,6 +14,7 @@ func (r *Reader) keepCredentials(ctx context.Context, keeper *enrol.Keeper) {
 	if keeper.ClaimStale() {
 		r.refreshing.Go(keeper.RefreshBriefly)
 	}
+	go keeper.KeepTellingOfUse(ctx, keeper.Credentials.Certificate())
 	go func() {
 		for wait.Sleep(ctx, enrol.RefreshEvery) {
 			if keeper.Credentials.ClaimRefresh(enrol.RefreshEvery) {

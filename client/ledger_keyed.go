@@ -25,8 +25,10 @@ func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, f
 	return answer, raw.Verified, unverified(err)
 }
 
-// Hold reads a hold. The error is [ErrNotFound] if it has ended, or was never placed. Either is proved.
+// Hold reads a hold. The error is [ErrNotFound] if it has ended, or was never placed.
+// A hold is proved. Without the reader role, its absence takes the word of two voters.
 func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) (ledger.HoldState, Verified, error) {
+	hold.Placer = verify.Owner(hold.Placer)
 	request := func(d demand) *tallyv1.GetHoldRequest {
 		m := &tallyv1.GetHoldRequest{Freshness: d.atOnce(), HoldReference: hold.Reference, Placer: hold.Placer, Attest: true}
 		if hold.Reference == "" {
@@ -48,9 +50,10 @@ func (r *Reader) Hold(ctx context.Context, hold ledger.HoldID, fresh Freshness) 
 	})
 }
 
-// Mandate reads how much a name may still take from an account. The error is [ErrNotFound] if it has no mandate. Either is proved.
+// Mandate reads how much a name may still take from an account. The error is [ErrNotFound] if it has no mandate.
+// A mandate is proved. Without the reader role, its absence takes the word of two voters.
 func (r *Reader) Mandate(ctx context.Context, account uint64, name string, fresh Freshness) (ledger.MandateState, Verified, error) {
-	name = cmp.Or(name, r.owner())
+	name = cmp.Or(verify.Owner(name), r.owner())
 	return readKeyed(ctx, r, fresh, keyedRead[ledger.MandateState]{
 		what: "such mandate", query: ledger.MandateQuery(account, name),
 		call: func(ctx context.Context, n *node, d demand) (*tallyv1.KeyProof, error) {
@@ -104,7 +107,7 @@ func readKeyed[A ledger.Answers](ctx context.Context, r *Reader, fresh Freshness
 		if err != nil {
 			return reply[keyed[A]]{}, err
 		}
-		// There is none before rules 4, nor by the reference of a hold that was placed before them.
+		// There is none before rules 4, nor by the reference of a hold that was placed before them, nor of an absence to a client.
 		if proof == nil {
 			return reply[keyed[A]]{open: &claim{what: "this hold or mandate"}, ofVoters: byQuery}, nil
 		}

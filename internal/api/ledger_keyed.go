@@ -9,6 +9,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // GetHold implements LedgerService.
@@ -20,7 +21,7 @@ func (s *Server) GetHold(ctx context.Context, request *tallyv1.GetHoldRequest) (
 	if (request.Hold == nil) == (request.GetHoldReference() == "") {
 		return nil, connect.NewError(connect.CodeInvalidArgument, `give either "hold" or "hold_reference"`)
 	}
-	id := ledger.HoldID{Index: request.GetHold(), Reference: request.GetHoldReference(), Placer: request.GetPlacer()}
+	id := ledger.HoldID{Index: request.GetHold(), Reference: request.GetHoldReference(), Placer: verify.Owner(request.GetPlacer())}
 	h, found, proof, err := readKeyed(ctx, &r, request.GetAttest(), ledger.HoldQuery(id), func(rows *rowReader) (h ledger.HoldState, _ bool, _ error) {
 		id := id
 		if id.Reference != "" {
@@ -54,7 +55,7 @@ func (s *Server) GetMandate(ctx context.Context, request *tallyv1.GetMandateRequ
 	if request.Account == nil {
 		return nil, missing("account")
 	}
-	account, name := request.GetAccount(), cmp.Or(request.GetName(), r.caller.Name)
+	account, name := request.GetAccount(), cmp.Or(verify.Owner(request.GetName()), r.caller.Name)
 	m, found, proof, err := readKeyed(ctx, &r, request.GetAttest(), ledger.MandateQuery(account, name), func(rows *rowReader) (m ledger.MandateState, _ bool, _ error) {
 		at, _, err := askLedger[ledger.Place](&r, ledger.MandatePlaceQuery(account, name))
 		if err == nil {
@@ -84,7 +85,8 @@ func readKeyed[A ledger.Answers](ctx context.Context, r *reading, attest bool, q
 		rows := rowReader{rows: c.Rows, prove: attest}
 		switch answer, found, err = fromRows(&rows); {
 		case errors.Is(err, ledger.ErrOlderHolds):
-		case err != nil || !attest:
+		// A proof of absence has the keys of its neighbours, and anybody can hash a guess at those.
+		case err != nil || !attest || !found && !r.caller.ReadsAll:
 			return answer, found, nil, failure(err)
 		default:
 			by, err := r.evidenceOf(c)

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/net/pki"
 	"tally/internal/node/enrolment"
+	"tally/verify"
 )
 
 // recallTrust puts back in force what earlier runs had learned, before the node talks to anybody.
@@ -14,6 +15,11 @@ func (n *node) recallTrust() error {
 	notes := []string{pki.VotersPath(n.Credentials)} // That one outlives the loss of the data folder.
 	if n.Role == pki.Notary {
 		notes = append(notes, filepath.Join(n.Settings.Data, "voters")) // Other nodes have a log there.
+	}
+	if n.Role == pki.Voter {
+		n.Keeper.History = n.history
+	} else {
+		n.Keeper.Neighbours = func() []string { return n.feed.Peers() }
 	}
 	n.Keeper.RecallVoters(notes...)
 	err := n.Credentials.KeepIn(n.Settings.Data)
@@ -24,6 +30,15 @@ func (n *node) recallTrust() error {
 		return nil
 	}
 	return err
+}
+
+// history may be asked while the node still opens.
+func (n *node) history() *verify.History {
+	if n.opened.Load() {
+		return n.replica.Trust().History()
+	}
+	first, _ := verify.NewHistory(n.Genesis) // It was checked when it was read.
+	return first
 }
 
 func (n *node) newEnrolment() *enrolment.Service {

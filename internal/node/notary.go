@@ -56,7 +56,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	review := n.Keeper.JudgeCallers(ctx)
 	group.Go(func() error { review(); return nil })
-	group.Go(func() error { n.Keeper.KeepTellingOfUse(ctx); return nil })
+	group.Go(func() error { n.Keeper.KeepTellingOfUse(ctx, nil); return nil })
 	group.Go(func() error { return n.barRetiredByProofs(ctx) })
 	group.Go(func() error { return n.transport.Serve(ctx, listener, web) })
 	group.Go(func() error { return n.followTrust(ctx, server) })
@@ -77,6 +77,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 func (n *node) showMemberships(records *registry.Registry) error {
 	memberships, err := enrol.RecallMemberships(filepath.Join(n.Settings.Data, "handovers.json"), n.Genesis)
 	memberships.Certified = func() []byte { return certified(records.Glance(n.Genesis.ID()).Certified) }
+	memberships.Meet = n.Keeper.Meet
 	n.Keeper.Proved = func(history *verify.History) {
 		if err := memberships.Keep(history); err != nil {
 			n.Logger.Warn("the newest memberships are kept only until this notary restarts", "cause", err)
@@ -133,7 +134,7 @@ func (n *node) notaryRoutes(server *remote.Server) http.Handler {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, "this node is a notary, and holds no log")
 		},
 	}
-	limits := gate.New(n.budget, true) // The voter's calls must not wait behind other callers'.
+	limits := gate.NewSmall(n.budget) // The voter's calls must not wait behind other callers'.
 	n.transport.SetBrake(limits)
 	mux, rpc := http.NewServeMux(), connect.NewServer(limits.Intercept)
 	operations.Register(rpc, mux)

@@ -44,10 +44,11 @@ const (
 
 // Gate guards one node. It is safe for concurrent use.
 type Gate struct {
-	budget  budget.Node
-	turns   *turns
-	brakes  brakes
-	delayed atomic.Int64
+	budget     budget.Node
+	turns      *turns
+	brakes     brakes
+	delayed    atomic.Int64
+	maxRequest int64
 	// patience is how long a caller may stall in the middle of a request, or of taking its answer.
 	patience time.Duration
 	// dropSilent also closes tails whose readers have paused, so it is only for a caller that lacks room.
@@ -61,9 +62,16 @@ func New(pools budget.Node, voter bool) *Gate {
 		share = 1.0 / 4
 	}
 	return &Gate{
-		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second,
+		budget: pools, turns: newTurns(share*float64(cores), cores+1), patience: 20 * time.Second, maxRequest: MaxRequest,
 		brakes: brakes{names: map[string]*brake{}}, dropSilent: transport.DropSilent,
 	}
+}
+
+// NewSmall returns the gate of a server that has little memory, and no call that takes more than a few bytes.
+func NewSmall(pools budget.Node) *Gate {
+	g := New(pools, true)
+	g.maxRequest = 64 << 10
+	return g
 }
 
 // call is what the gate knows of one call.

@@ -104,19 +104,31 @@ func newExchange(c *call, w http.ResponseWriter, r *http.Request) *exchange {
 
 // admit charges the body if its length is announced.
 func (x *exchange) admit(r *http.Request) error {
-	if r.ContentLength > MaxRequest {
+	if r.ContentLength > x.call.gate.maxRequest {
 		// An HTTP/2 stream that is answered in mid-upload is reset, and curl then shows a broken transfer and not the reason.
 		x.expect(&x.readDue, time.Now().Add(x.call.gate.patience/4))
 		_, _ = io.CopyN(io.Discard, r.Body, 16*MaxRequest)
-		return connect.Errorf(connect.CodeResourceExhausted, "a request of %d bytes is larger than the limit of %d", r.ContentLength, MaxRequest)
+		return x.tooLarge(r.ContentLength)
 	}
 	return x.pay(r.ContentLength)
+}
+
+func (x *exchange) tooLarge(bytes int64) error {
+	return connect.Errorf(connect.CodeResourceExhausted, "a request of %d bytes is larger than the limit of %d", bytes, x.call.gate.maxRequest)
+}
+
+// exceeds reports whether a message is over a limit that is lower than the handlers' own.
+func (x *exchange) exceeds(bytes int64) bool {
+	return x.call.gate.maxRequest < min(bytes, MaxRequest)
 }
 
 // pay charges for the present message, up to so many bytes of it.
 func (x *exchange) pay(bytes int64) error {
 	if bytes <= x.paid {
 		return nil
+	}
+	if x.exceeds(bytes) {
+		return x.tooLarge(bytes)
 	}
 	owed := requestCopies * (bytes - x.paid)
 	if err := x.upload.Charge(owed); err != nil {
@@ -132,6 +144,9 @@ func (x *exchange) pay(bytes int64) error {
 
 // payInflation charges for the most that the bytes received can inflate to, until they are decoded.
 func (x *exchange) payInflation() error {
+	if x.exceeds(x.received * maxInflation) {
+		return connect.NewError(connect.CodeResourceExhausted, "this request could inflate to more than the limit; send it uncompressed")
+	}
 	most := 2 * min(x.received*maxInflation, MaxRequest)
 	if err := x.call.in.Charge(most - x.inflated); err != nil {
 		return exhausted(err)

@@ -23,6 +23,8 @@ const mostShown = 16
 type Memberships struct {
 	// Certified gives the newest certificate to show with them, encoded. Set it before Serve.
 	Certified func() []byte
+	// Meet is [Keeper.Meet]. Set it before Serve.
+	Meet func(Introduction) uint64
 
 	path    string
 	saving  sync.Mutex
@@ -53,11 +55,18 @@ func (m *Memberships) Keep(history *verify.History) error {
 	return jsonfile.Write(m.path, history.Handovers(), 0o644)
 }
 
-// Serve is the handler of [transport.Join]. It answers only AskMemberships.
+// Serve is the handler of [transport.Join]. It answers only AskMemberships and introductions.
 func (m *Memberships) Serve(conn net.Conn) {
 	var request Request
 	raw, err := frame.Read(conn, nil, MaxRequest)
-	if err != nil || json.Unmarshal(raw, &request) != nil || !request.Memberships || request.Cluster != m.history.Load().Cluster() {
+	if err != nil || json.Unmarshal(raw, &request) != nil || request.Cluster != m.history.Load().Cluster() {
+		return
+	}
+	if request.Introduction != nil {
+		raw, _ = json.Marshal(Response{Epoch: new(m.Meet(*request.Introduction))}) // It holds only plain values.
+		_ = frame.Write(conn, raw)                                                 // The caller asks again.
+	}
+	if !request.Memberships {
 		return
 	}
 	later := slices.DeleteFunc(m.history.Load().Handovers(), func(h verify.Handover) bool { return uint64(h.Membership.Epoch) <= request.KnownEpoch })

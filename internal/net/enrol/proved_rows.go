@@ -88,7 +88,8 @@ func (k *Keeper) Confirm(certificate *x509.Certificate, first ...string) error {
 		k.AskForRow(certificate, first...)
 		standing = k.standing(certificate)
 	}
-	if !standing.MayConnect() {
+	replaced := len(k.notes) == 0 && k.Credentials.Trust().Revoked.WasReplaced(pki.Fingerprint(certificate)) // A node asks for rows.
+	if replaced || !standing.MayConnect() {
 		return pki.Unlisted(certificate)
 	}
 	return nil

@@ -95,10 +95,10 @@ func (k *Keeper) TellOfUse(ctx context.Context, certificate *x509.Certificate) e
 	return err
 }
 
-// KeepTellingOfUse tells a voter of each certificate that a server with no log takes up, until ctx ends.
+// KeepTellingOfUse tells a voter of each certificate after the given one that a holder with no log takes up, until ctx ends.
 // Its connections stay open, so no handshake would.
-func (k *Keeper) KeepTellingOfUse(ctx context.Context) {
-	for told := new(x509.Certificate); wait.Sleep(ctx, pki.ReloadInterval); {
+func (k *Keeper) KeepTellingOfUse(ctx context.Context, told *x509.Certificate) {
+	for !k.Borrowed && wait.Sleep(ctx, pki.ReloadInterval) {
 		if own := k.Credentials.Certificate(); !own.Equal(told) && k.TellOfUse(ctx, own) == nil {
 			told = own
 		}

@@ -66,6 +66,14 @@ func (k *Keeper) RecallVoters(paths ...string) {
 	}
 }
 
+// VotersAfter returns the addresses in the node's note, if that is of a later epoch than the given one.
+func (k *Keeper) VotersAfter(epoch uint64) []string {
+	if k.recalled.epoch <= epoch {
+		return nil
+	}
+	return k.recalled.addresses
+}
+
 // NoteVoters lets the node's next run find the cluster after every voter that its settings or its data name has gone.
 // It replaces a note only by that of a later epoch.
 func (k *Keeper) NoteVoters() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tally/internal/net/pki"
+	"tally/verify"
 )
 
 // The purposes for which the root key signs.
@@ -34,4 +35,12 @@ var ErrTakesRoot = errors.New("takes the root key")
 func UsedName(name string) error {
 	return fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
 		"choose another name, or add --same-holder if it is for the same user", name)
+}
+
+// CheckLabel refuses a name that the nodes of an earlier release cannot read, until the log lists its keys.
+func CheckLabel(name string, listing bool) error {
+	if !listing && verify.Owner(name) != name {
+		return fmt.Errorf("%s: a name with a + needs rules 5; first run: tally upgrade finish", name)
+	}
+	return nil
 }

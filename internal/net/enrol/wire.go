@@ -43,6 +43,8 @@ type Request struct {
 	enclosed  []byte
 	// Memberships asks a notary for the handovers alone.
 	Memberships bool `json:"memberships,omitempty"`
+	// Introduction asks for the node's epoch. It comes from a voter whose credential the node may refuse.
+	Introduction *Introduction `json:"introduction,omitempty"`
 	// Testimony asks for nothing. It comes from a learner whose credential the node may refuse.
 	Testimony *Testimony `json:"testimony,omitempty"`
 }
@@ -111,7 +113,7 @@ type Response struct {
 	Certificate []byte `json:"certificate,omitempty"`
 	// Address is the one in a node's invitation.
 	Address string `json:"address,omitempty"`
-	// Epoch answers a Testimony.
+	// Epoch answers a Testimony or an Introduction.
 	Epoch *uint64 `json:"epoch,omitempty"`
 }
 

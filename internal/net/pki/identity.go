@@ -83,12 +83,12 @@ func (id Identity) Require(wanted Roles) error {
 }
 
 // Names end up in file names, logs, terminals and metric labels, so they are plain.
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*$`)
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]*(\+[A-Za-z0-9._@-]+)?$`)
 
 // CheckName refuses a name that a certificate cannot carry.
 func CheckName(name string) error {
 	if len(name) > 64 || !namePattern.MatchString(name) {
-		return fmt.Errorf("invalid name %q: use 1 to 64 letters, digits and . _ @ -, starting with a letter or digit", name)
+		return fmt.Errorf("invalid name %q: use 1 to 64 letters, digits and . _ @ -, starting with a letter or digit, and at most one + before a label", name)
 	}
 	return nil
 }

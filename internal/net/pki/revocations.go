@@ -40,6 +40,20 @@ func (r Revocations) MarkUsed(name string) Revocations {
 	return r.With(Revocations{nameSerial(name): onlyUsed})
 }
 
+// MarkReplaced returns r with a node's key marked as one that a renewal has ended. Clients have no other way to know.
+// It revokes nothing, since that would close the key's connections at once.
+func (r Revocations) MarkReplaced(fingerprint []byte) Revocations {
+	return r.MarkUsed(keyName(fingerprint))
+}
+
+// WasReplaced reports whether a key is so marked.
+func (r Revocations) WasReplaced(fingerprint []byte) bool {
+	return r.NameWasRevoked(keyName(fingerprint))
+}
+
+// keyName is one that no holder can have.
+func keyName(fingerprint []byte) string { return "\x00" + string(fingerprint) }
+
 // NameWasRevoked reports whether a name has ever been revoked as a whole, or marked as used.
 func (r Revocations) NameWasRevoked(name string) bool { return r[nameSerial(name)] != 0 }
 

@@ -233,11 +233,32 @@ func CheckNotary(notary, voter string) error {
 	return nil
 }
 
+// maxAlsoNamed keeps a certificate small enough for the request that renews it.
+const maxAlsoNamed = 1000
+
+// CheckAlsoNamed refuses further names for a certificate that no client could ever match.
+func CheckAlsoNamed(roles pki.Roles, hosts []string) error {
+	if len(hosts) > 0 && !roles.Has(pki.Server) {
+		return errors.New("only a node's certificate names hosts")
+	} else if len(strings.Join(hosts, ",")) > maxAlsoNamed {
+		return fmt.Errorf("a certificate's further names may have %d characters together", maxAlsoNamed)
+	}
+	for _, host := range hosts {
+		name := strings.TrimPrefix(host, "*.")
+		if CheckAddress(net.JoinHostPort(name, "1")) != nil || strings.Contains(name, ":") && net.ParseIP(host) == nil {
+			return fmt.Errorf("%q is not a DNS name or an IP address; give it with no port, such as tally.example", host)
+		}
+	}
+	return nil
+}
+
 // CheckHolder refuses a name, roles and address that do not fit together. A user's address is empty.
 func CheckHolder(id pki.Identity, address string) error {
 	switch {
 	case id.Roles == 0:
 		return fmt.Errorf("%s needs at least one role", id.Name)
+	case verify.Owner(id.Name) != id.Name && id.Roles != pki.Client:
+		return fmt.Errorf("%.64q: a name with a + is one of its owner's credentials, so its one role is client", id.Name)
 	case id.Roles == pki.Voter || id.Roles == pki.Learner || id.Roles == pki.Notary:
 		if err := CheckAddress(address); err != nil {
 			return fmt.Errorf("the address of %s: %w", id.Name, err)

@@ -97,8 +97,33 @@ func (d *draft) use(claim enrol.Claim) {
 	}
 }
 
+// markOwners keeps an owner's plain name from a newcomer, once a name with a label acts for that owner.
+// Until admins can invite, the owner's own first key may still be waiting for its first use.
+func (d *draft) markOwners() {
+	for name := range d.rows {
+		if owner := verify.Owner(name); owner != name && d.issuing {
+			d.markUsed(owner)
+		}
+	}
+}
+
+// markReplaced tells the clients of the nodes' keys that the entry ends.
+func (d *draft) markReplaced() {
+	for name := range d.rows {
+		holder, _ := d.holder(name)
+		if roles, _ := pki.ParseRoles(holder.Roles...); !roles.Has(pki.Node) {
+			continue
+		}
+		for _, former := range holder.Former {
+			d.revoke(pki.Revocations{}.MarkReplaced(former.Fingerprint))
+		}
+	}
+}
+
 // changes are those of the entry.
 func (d *draft) changes() (changes []verify.Change) {
+	d.markReplaced()
+	d.markOwners()
 	if d.revokes {
 		changes = append(addRevocations(d.facts, d.revoked), d.dropRevoked()...)
 	}

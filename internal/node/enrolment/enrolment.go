@@ -108,7 +108,12 @@ const lagging, laggingPause = 3 * time.Second, 5 * time.Second
 func (s *Service) keepAheadOfTheLog(ctx context.Context) {
 	for wait.Sleep(ctx, lagging/2+rand.N(lagging/2)) {
 		if time.Since(time.UnixMilli(s.Replica.View().Time)) > lagging && s.credentials.ClaimRefresh(laggingPause) {
+			asking, cancel := context.WithTimeout(ctx, laggingPause)
+			var others sync.WaitGroup
+			others.Go(func() { s.Keeper.AskNeighbours(asking) })
 			_ = s.Keeper.Refresh(ctx) // other alarms say why no voter answers
+			others.Wait()
+			cancel()
 		}
 	}
 }

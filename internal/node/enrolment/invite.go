@@ -44,6 +44,7 @@ func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv
 			response.Voters = append(response.Voters, seat.Address)
 		}
 		id := pki.Identity{Name: m.GetName(), Roles: roles}
+		response.AlsoNamed = m.GetAlsoNamed()
 		s.Logger.Info("asked to invite", "by", asker, "name", id.Name, "roles", roles.String())
 		return s.change(ctx, asker, func(d *draft) error {
 			if before, _ := d.holder(id.Name); slices.Equal(before.Roles, invited.Roles) && bytes.Equal(before.Token, invited.Token) {
@@ -93,6 +94,9 @@ func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRe
 	trust := s.credentials.Trust()
 	before, taken := d.holder(id.Name)
 	used := trust.Revoked.NameWasRevoked(id.Name)
+	if err := enrol.CheckLabel(id.Name, d.facts.Listing()); err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+	}
 	var wanted string
 	switch {
 	case taken && !before.IsInvited(), s.hasHeldASeat(id.Name):
@@ -103,6 +107,8 @@ func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRe
 		wanted = "a new admin or voter"
 	case used:
 		wanted = "a name that was used before"
+	case verify.Owner(id.Name) != id.Name: // Its owner may also come later.
+		wanted = "a name with a +"
 	default:
 		return nil
 	}
@@ -137,7 +143,7 @@ func holderOf(m *tallyv1.InviteRequest) (holder enrol.Holder, roles pki.Roles, e
 	holder.Token, holder.Lifetime = m.GetToken(), time.Duration(m.GetLifetimeMs())*time.Millisecond
 	holder.TokenExpires = time.Now().Add(time.Duration(m.GetValidMs()) * time.Millisecond).Unix()
 	if host, _, err := net.SplitHostPort(m.GetAddress()); err == nil {
-		holder.Hosts = []string{host}
+		holder.Hosts = append([]string{host}, m.GetAlsoNamed()...)
 	}
-	return holder, roles, nil
+	return holder, roles, config.CheckAlsoNamed(roles, m.GetAlsoNamed())
 }

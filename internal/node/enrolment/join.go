@@ -64,6 +64,9 @@ func (s *Service) answer(ctx context.Context, request enrol.Request, rest io.Rea
 	switch {
 	case request.Cluster != genesis.ID():
 		return response, errors.New("this node belongs to another cluster")
+	case request.Introduction != nil:
+		response.Epoch = new(s.Keeper.Meet(*request.Introduction))
+		return response, nil
 	case request.Testimony != nil && s.Hear == nil:
 		return response, nil
 	case request.Testimony != nil:

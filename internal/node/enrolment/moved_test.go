@@ -1,6 +1,7 @@
 package enrolment_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -60,4 +62,33 @@ func TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed(t *testing.T) {
 	wiped.Wipe()
 	wiped.Start()
 	c.AwaitVoting()
+}
+
+func TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved(t *testing.T) {
+	c := startWith(t, testcluster.Options{Notaries: true, Learners: 1})
+	c.atBank("delegate")
+	alice, notary, learner := c.JoinUser("alice", pki.Monitor), c.Notaries[0], c.Learners[0]
+	for _, n := range c.Voters {
+		c.move(n)
+		c.awaitGeneration(1, n)
+		c.awaitNoted(filepath.Join(learner.Dir, "trust.voters"))
+	}
+	notary.Stop()
+	for _, note := range []string{filepath.Join(notary.Dir, "trust.voters"), filepath.Join(notary.DataDir, "voters"), filepath.Join(notary.DataDir, "handovers.json")} {
+		testkit.Must(t, os.RemoveAll(note))
+	}
+	notary.Start()
+	c.MustRun("credentials", "revoke", "alice")
+	c.Await(func() error {
+		own, err := pki.Load(filepath.Join(notary.Dir, config.CredentialFile), filepath.Join(notary.Dir, pki.CAFile))
+		if err == nil && !own.Trust().Revoked.Covers(certificateIn(alice)) {
+			err = errors.New("the notary hears from no voter")
+		}
+		return err
+	})
+
+	learner.Stop()
+	learner.Wipe()
+	learner.Start()
+	learner.AwaitReady()
 }

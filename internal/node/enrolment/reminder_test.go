@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -101,5 +102,25 @@ func TestALearnerBringsTheLogWhatItsCAFileRevokes(t *testing.T) {
 	c.Await(func() error {
 		_, err := os.Stat(filepath.Join(branch.DataDir, "trust.proved"))
 		return err
+	})
+}
+
+func TestANodeThatReachesNoVoterLearnsOfARevocationFromANeighbour(t *testing.T) {
+	c := startWith(t, testcluster.Options{Learners: 2})
+	alice, behind, neighbour := c.issue("alice"), c.Learners[0], c.Learners[1]
+	behind.Stop()
+	c.MustRun("credentials", "revoke", "alice")
+	c.Await(func() error {
+		_, err := os.Stat(filepath.Join(neighbour.DataDir, "trust.proved"))
+		return err
+	})
+	c.stopVoters()
+	keeper := logtest.Must(logtest.Must(config.ReadNode(behind.Dir)).Load()).Keeper
+	keeper.Neighbours = func() []string { return []string{behind.Address, neighbour.Address} }
+	c.Await(func() error {
+		if keeper.AskNeighbours(c.Context()); !keeper.Credentials.Trust().Revoked.Covers(certificateIn(alice)) {
+			return errors.New("it has not learned of the revocation")
+		}
+		return nil
 	})
 }

@@ -110,6 +110,9 @@ func (l *Learner) Run(ctx context.Context) error {
 // Status describes the node's part in the mesh.
 func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
 
+// Peers is [mesh.Node.Peers].
+func (l *Learner) Peers() []string { return l.mesh.Peers() }
+
 // Witnesses picks some of the seeds and of the roster's learners at random, whether or not they have been heard of late.
 func (l *Learner) Witnesses(most int) []string {
 	addresses := slices.Clone(l.cfg.Seeds)

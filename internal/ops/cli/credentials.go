@@ -73,6 +73,7 @@ func (a *app) issueCommand() *cobra.Command {
 		}),
 	}
 	holderFlags(command, &roles, &holder.Address, &holder.SameHolder)
+	alsoNamedFlag(command, &holder.AlsoNamed)
 	command.Flags().StringVar(&holder.Notary, "notary", "", "HOST:PORT of a voter's notary")
 	lifetimeFlag(command, &holder.Lifetime)
 	return command
@@ -123,6 +124,10 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	return folder, nil
 }
 
+func alsoNamedFlag(command *cobra.Command, hosts *[]string) {
+	command.Flags().StringSliceVar(hosts, "also-named", nil, "a further `host` for a node's certificate, such as its balancer's; renewals keep it")
+}
+
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
 	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, reader, monitor and admin")
 	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter, learner or notary")
@@ -160,6 +165,7 @@ func (a *app) renewCommand() *cobra.Command {
 	var lifetime time.Duration
 	var all bool
 	var address string
+	var hosts []string
 	command := &cobra.Command{
 		Use:   "renew NAME... | --all",
 		Short: "Give holders a new key and certificate",
@@ -181,6 +187,7 @@ func (a *app) renewCommand() *cobra.Command {
 			if address != "" {
 				s.Locate(names[0], address)
 			}
+			s.AlsoName(hosts)
 			if all && delegated(s) {
 				fmt.Fprintln(a.stderr, leftOut)
 			}
@@ -204,6 +211,8 @@ func (a *app) renewCommand() *cobra.Command {
 	}
 	command.Flags().BoolVar(&all, "all", false, "renew every credential that is not revoked")
 	command.Flags().StringVar(&address, "address", "", "HOST:PORT to which one node has moved, for tools that check host names")
+	alsoNamedFlag(command, &hosts)
+	command.MarkFlagsMutuallyExclusive("all", "also-named")
 	lifetimeFlag(command, &lifetime)
 	return command
 }

@@ -47,7 +47,7 @@ func (a *app) inviteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "invite NAME --role ROLE",
 		Short: "Print a one-time token with which a new node or user joins",
-		Long: `Print a one-time token for tally join. It takes the admin role. A new admin or voter, and a name that was used before,
+		Long: `Print a one-time token for tally join. It takes the admin role. A new admin or voter, a name with a +, and one that was used before
 also take the root key, in --dir.
 Whoever has the token can take the name, so pass it on privately. Inviting a name again replaces its unused token.`,
 		Example: `  tally credentials invite branch-7 --role learner --address branch-7.example:7400
@@ -70,6 +70,7 @@ Whoever has the token can take the name, so pass it on privately. Inviting a nam
 		},
 	}
 	holderFlags(command, &request.Roles, &request.Address, &request.SameHolder)
+	alsoNamedFlag(command, &request.AlsoNamed)
 	daysVar(command, &valid, "valid", 24*time.Hour, "how long the token can be used")
 	daysVar(command, &lifetime, "lifetime", pki.DefaultLifetime, "under a year, when the credential ends; otherwise it renews itself")
 	return command
@@ -82,6 +83,9 @@ func (a *app) invite(command *cobra.Command, id pki.Identity, request *tallyv1.I
 		ask := func(voter operator.Registrar) error {
 			response, err := voter.Invite(ctx, request)
 			token.Addresses = response.GetVoters()
+			if err == nil && len(response.GetAlsoNamed()) < len(request.GetAlsoNamed()) {
+				return errors.New("this voter's release knows no --also-named; upgrade it first")
+			}
 			return err
 		}
 		err := cluster.AskAVoter(ctx, ask)

@@ -120,6 +120,9 @@ func (p Plan) holders() ([]Holder, error) {
 	if p.Issuer != "" && p.Issuer != Admin && !slices.Contains(p.Clients, p.Issuer) {
 		add(p.Issuer, pki.Client, "")
 	}
+	if verify.Owner(p.Issuer) != p.Issuer {
+		return nil, fmt.Errorf("the issuer is an owner, such as %.64q, and not one of its credentials", verify.Owner(p.Issuer))
+	}
 	taken := map[string]bool{}
 	for _, holder := range holders {
 		if err := holder.check(); err != nil {

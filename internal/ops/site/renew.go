@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/internal/net/pki"
+	"tally/internal/node/config"
 )
 
 // Renew gives the named holders, or all if none is named, a new key and certificate. It returns their folders.
@@ -61,8 +62,15 @@ func (s *Site) mustBeLogged(issued pki.Issued) bool {
 func (s *Site) renewalOf(issued pki.Issued, lifetime time.Duration) (pki.Request, error) {
 	roles, err := pki.ParseRoles(issued.Roles...)
 	request := pki.Request{Identity: pki.Identity{Name: issued.Name, Roles: roles}, Hosts: issued.Hosts, Lifetime: lifetime, Start: s.authority.StartOf(issued), Tenure: issued.Tenure.Renewed()}
+	err = cmp.Or(err, config.CheckAlsoNamed(roles, s.alsoNamed))
+	hosts := slices.Clone(s.alsoNamed)
 	for _, address := range []string{s.located[issued.Name], s.addressOf(issued.Name)} {
-		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(request.Hosts, host) {
+		if host, _, err := net.SplitHostPort(address); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	for _, host := range hosts {
+		if !slices.Contains(request.Hosts, host) {
 			request.Hosts = append(slices.Clone(request.Hosts), host)
 		}
 	}
@@ -93,3 +101,6 @@ func (s *Site) Locate(name, address string) {
 	}
 	s.located[name] = address
 }
+
+// AlsoName has the certificates that Renew makes name some hosts too.
+func (s *Site) AlsoName(hosts []string) { s.alsoNamed = hosts }

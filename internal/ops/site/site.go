@@ -36,6 +36,7 @@ type Site struct {
 	refused   []string          // see Refused
 	lead      time.Duration     // of this host's clock over the voters', if they were asked
 	located   map[string]string // nodes' present addresses, by the log or the operator
+	alsoNamed []string          // see AlsoName
 	seated    []string          // the addresses that the log lists
 	suggested config.Connection // an admin's settings
 }
@@ -46,6 +47,8 @@ type Holder struct {
 	Address  string        // a node's host:port; empty for a user
 	Notary   string        // the host:port of a voter's notary, if it has one
 	Lifetime time.Duration // zero means a year
+	// AlsoNamed are further hosts for a node's certificate, such as a balancer's.
+	AlsoNamed []string
 	// SameHolder lets a client take a name that was revoked, with its accounts.
 	SameHolder bool
 }
@@ -139,7 +142,7 @@ func (s *Site) Listing() bool {
 
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
 func (s *Site) CheckIssue(h Holder) error {
-	if err := cmp.Or(h.check(), s.checkClock()); err != nil {
+	if err := cmp.Or(h.check(), config.CheckAlsoNamed(h.Roles, h.AlsoNamed), s.checkClock(), enrol.CheckLabel(h.Name, s.Listing())); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
@@ -159,7 +162,7 @@ func (s *Site) Issue(h Holder) (string, error) {
 	folder := s.folder(h.Identity)
 	request := pki.Request{Identity: h.Identity, Lifetime: h.Lifetime, SameHolder: h.SameHolder}
 	if host, _, err := net.SplitHostPort(h.Address); err == nil {
-		request.Hosts = []string{host}
+		request.Hosts = append([]string{host}, h.AlsoNamed...)
 	}
 	err := s.writeSettings(h, folder)
 	if err == nil && h.Roles == pki.Notary {

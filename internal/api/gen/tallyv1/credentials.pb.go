@@ -36,8 +36,10 @@ type InviteRequest struct {
 	SameHolder bool `protobuf:"varint,7,opt,name=same_holder,json=sameHolder,proto3" json:"same_holder,omitempty"`
 	// With no token, before the log lists keys: the copy of the operator's folder for which the name is kept.
 	Reserver string `protobuf:"bytes,8,opt,name=reserver,proto3" json:"reserver,omitempty"`
-	// The root's. They are needed for an admin, a voter, and a name that has been used.
-	Signatures    [][]byte `protobuf:"bytes,9,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// The root's. They are needed for an admin, a voter, a name with a +, and one that has been used.
+	Signatures [][]byte `protobuf:"bytes,9,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Further DNS names and IP addresses for a node's certificate, such as a balancer's.
+	AlsoNamed     []string `protobuf:"bytes,10,rep,name=also_named,json=alsoNamed,proto3" json:"also_named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,10 +137,19 @@ func (x *InviteRequest) GetSignatures() [][]byte {
 	return nil
 }
 
+func (x *InviteRequest) GetAlsoNamed() []string {
+	if x != nil {
+		return x.AlsoNamed
+	}
+	return nil
+}
+
 type InviteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The addresses of the voters.
-	Voters        []string `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	Voters []string `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Those of the request. A voter of an earlier release ignores them.
+	AlsoNamed     []string `protobuf:"bytes,2,rep,name=also_named,json=alsoNamed,proto3" json:"also_named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -176,6 +187,13 @@ func (*InviteResponse) Descriptor() ([]byte, []int) {
 func (x *InviteResponse) GetVoters() []string {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *InviteResponse) GetAlsoNamed() []string {
+	if x != nil {
+		return x.AlsoNamed
 	}
 	return nil
 }
@@ -856,7 +874,7 @@ var File_tally_v1_credentials_proto protoreflect.FileDescriptor
 
 const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/credentials.proto\x12\btally.v1\"\x82\x02\n" +
+	"\x1atally/v1/credentials.proto\x12\btally.v1\"\xa1\x02\n" +
 	"\rInviteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +
@@ -870,9 +888,14 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"\breserver\x18\b \x01(\tR\breserver\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\t \x03(\fR\n" +
-	"signatures\"(\n" +
+	"signatures\x12\x1d\n" +
+	"\n" +
+	"also_named\x18\n" +
+	" \x03(\tR\talsoNamed\"G\n" +
 	"\x0eInviteResponse\x12\x16\n" +
-	"\x06voters\x18\x01 \x03(\tR\x06voters\"5\n" +
+	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1d\n" +
+	"\n" +
+	"also_named\x18\x02 \x03(\tR\talsoNamed\"5\n" +
 	"\rRevokeRequest\x12$\n" +
 	"\x0ename_or_serial\x18\x01 \x01(\tR\fnameOrSerial\"$\n" +
 	"\x0eRevokeResponse\x12\x12\n" +
