@@ -5,4 +5,4 @@ Open: the first follows from the ledger's rules, and the second is a feature tha
 - **Found by** a model, in an earlier review of the project's known issues.
 - **How it shows.** `no_account`, `exists` and a read's "not found" differ from what an open account of another name gives.
 - **Why it stays.** Any client may open a free number, and may pay any open account. Either succeeds or fails by whether the account exists, and `ok` must mean carried out. To answer `denied` for a debit from an unused number would hide nothing, and would make a mistyped number harder to find.
-- **Test.** `TestAResultDoesNotTellWhetherAStrangersAccountExists` is expected to fail.
+- **Test.** None. One that demanded the leak is deleted ([inventory-59](inventory-59.md)).

@@ -8,7 +8,8 @@
 
 **Fix.** A node says which epoch it has (`have_epoch`), and gets the handovers whenever there is a later one. It checks them from the genesis. Also, three silent hosts used up the three seconds that a proof may take, so the delay before the next address is asked now shrinks to fit.
 
-A notary that is off while all three voters move still needs new `peers`.
+A node that was off while all three moved, or had lost its notes, still had nobody to ask. So a voter whose certificate is refused now shows that node the handovers, which prove themselves.
+`TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved` was seen to fail without that and pass with it.
 
 **Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/node/enrolment`, and `TestSilentHostsDoNotUseUpTheTimeForAProof` in `internal/net/enrol`.
 

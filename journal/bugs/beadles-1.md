@@ -1,0 +1,8 @@
+# beadles-1: a wiped learner found no voter after all three had moved
+
+- **Found by** a model tester of the fix of [sextons-1](sextons-1.md).
+- **How it showed.** The learner asked only the addresses in its genesis and its `peers`, for ever.
+- **Cause.** It kept a note of the voters beside its credential, and used that only to ask for trust.
+- **Fix.** The feed also asks the voters in that note, while it is of a later epoch than the node's log.
+- **Test.** The second half of `TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved` in `internal/node/enrolment`. Without the fixes it was seen to fail in its first half.
+- **Cost.** None. A learner that loses both its folders is set up anew, with a sitting voter among its `peers`.
