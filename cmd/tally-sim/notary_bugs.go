@@ -63,6 +63,8 @@ var notaryBugs = []trial{
 		" && (g.proven() || g.record.Unbroken)", ""), test(simulator, "TestAMarkThatWentBack")},
 	{breaks("R17", "let an unproven voter's write make its notary unbroken", notaryRules,
 		"held.Unbroken || r.Reach.Proven", "true"), test(simulator, "TestOnlyAProvenVotersWrite")},
+	{breaks("R17", "leave out a voter that holds more than the other two", guard+"assured_disk.go",
+		".Before(mute.Held)", ".Before(position.Position{})"), test(simulator, "TestAVoterThatCannotSync")},
 	{breaks("R17", "vouch for a key that another notary had", guard+"notary_record.go",
 		" && !slices.Contains(g.record.Unbound, g.listed(g.voter.Seat()))", ""), test(simulator, "TestTwoNotariesThatForget")},
 	{breaks("R17", "start with two disks that are vouched for", guard+"unattended_start.go",

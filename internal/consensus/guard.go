@@ -27,7 +27,7 @@ func (w watched) DropWaiting(seat int)           { w.c.dropWaiting(w.c.members.S
 func (w watched) Word(seat int) (_ rollback.Word, fresh bool) {
 	s := w.c.peers[seat].status
 	return rollback.Word{
-		Key: s.Key, Certified: s.Certified, RoundTrips: s.RoundTrips,
+		Key: s.Key, Certified: s.Certified, RoundTrips: s.RoundTrips, SyncTime: s.SyncTime,
 		Echoed: s.EchoRun, HasNotary: s.HasNotary, Vouched: s.Vouched, Assured: s.Assured, Lost: s.Lost, Held: s.Holds,
 	}, w.c.fresh(seat)
 }

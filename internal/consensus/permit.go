@@ -50,7 +50,7 @@ func (c *Core) takePermit(p Permit) {
 	c.progress.repeatedAt = longAgo // the answers in hand were given without the permit
 }
 
-// startUnattended is R17. Each voter derives the same id from the three keys, and a quorum needs all three to hold it, so any one can veto.
+// startUnattended is R17. Each voter derives the same id from the keys, and a quorum needs all that it names to hold it, so any one can veto.
 func (c *Core) startUnattended() {
 	// An operator's permit has its time first. One that names a process that has gone must not stand in the way for ever.
 	if !c.voting() || c.permit.ID != 0 && !c.permit.unattended && c.since(c.permitAt) < c.cfg.Timing.Stranded() {

@@ -62,6 +62,7 @@ type Word struct {
 	Key        verify.PublicKey
 	Certified  position.Position // the first slot that it holds no certificate for
 	RoundTrips [seats]time.Duration
+	SyncTime   time.Duration
 	Echoed     uint64 // the run of this voter that it has heard
 
 	HasNotary, Vouched, Lost bool

@@ -71,7 +71,7 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 // MayStartUnattended returns the keys of three processes that may make their own permit: fewer than two are proven,
 // all three are accounted for and have answered this one, and witnesses have had their time and show no veto.
 // Two would not do: one may have gone back with its notary, and the other have been away since. Only the third, or its notary, could show that.
-// If two are Assured, neither has gone back, and the third need not be accounted for.
+// If two are Assured, neither has gone back, and the third need not be accounted for. If it cannot sync, it has no key here.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 	if !g.HasNotary() || !g.over(g.muster.until) {
 		return keys, false
@@ -85,6 +85,10 @@ func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
 		}
 		keys[seat], proven, vouched = word.Key, proven+count(word.Key == g.listed(seat)), vouched+count(word.Vouched)
 		assured += count(g.assures(seat))
+	}
+	if seat, leaves := g.leavesOut(); leaves {
+		keys[seat] = verify.PublicKey{}
+		return keys, g.Veto() == nil
 	}
 	return keys, proven < 2 && (vouched == seats || assured >= 2 && !g.Lost()) && g.Veto() == nil
 }

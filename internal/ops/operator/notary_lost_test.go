@@ -40,6 +40,8 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			c.Learners[0].AwaitWitness()
 			c.Notaries[1].Kill()
 			receipt := mustSave(t, c, "pay Alice", c.Learners...)
+			c.Voters[1].Kill()
+			c.Voters[1].Start() // It says nothing until its notary has answered.
 			cutPower(t, c.Voters[2:])
 			c.AwaitAlarm("b", "notary_unreachable")
 			c.AwaitAlarm("c", "voter_unproven")
@@ -52,6 +54,18 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 		})
 	}
+}
+
+func TestARebootedVoterIsReadmittedWhileAnothersNotaryIsDown(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	c.Notaries[1].Kill()
+	receipt := mustSave(t, c, "pay Alice")
+	cutPower(t, c.Voters[2:])
+	mustSave(t, c, "pay Bob")
+	c.Notaries[1].Start()
+	c.MustRun("status", "--wait")
+	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 }
 
 func TestTwoWholeVotersGoOnAfterTheLossOfARegionAndOfANotary(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -28,6 +29,7 @@ func TestTwoAssuredVotersStartTheLogWhateverTheThirdHasLost(t *testing.T) {
 				s := newNotarised(t)
 				s.machines[b].notary.gone = true
 				s.pass(time.Second)
+				s.machines[b].crash() // It does not start without its notary.
 				s.reboot(s.machines[c])
 				s.wantStandstill(3 * time.Second)
 				stood := s.report(a).Term // What was decided before may still be certified.
@@ -41,6 +43,37 @@ func TestTwoAssuredVotersStartTheLogWhateverTheThirdHasLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTwoAssuredVotersGoOnBesideOneWhoseNotaryIsDown(t *testing.T) {
+	t.Parallel()
+	for mute := range 3 {
+		s := newNotarised(t)
+		rebooted, third := s.machines[(mute+1)%3], s.machines[(mute+2)%3]
+		s.machines[mute].notary.gone = true
+		s.pass(200 * ms)
+		s.reboot(rebooted)
+		s.wantReceipts(6*time.Second, rebooted, third)
+		s.machines[mute].notary.gone = false
+		s.wantReceipts(5*time.Second, s.machines...)
+	}
+}
+
+// A notary that goes back with its memory is beyond the promises. The voter that cannot sync still shows it.
+func TestAVoterThatCannotSyncIsNotLeftOutIfItHoldsMore(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	s.machines[a].halt()
+	s.pass(time.Second)
+	m := s.machines[c]
+	copied, memory := m.disk.copy(), maps.Clone(m.notary.Records)
+	s.pass(time.Second)
+	s.machines[b].notary.gone = true
+	s.pass(time.Second)
+	s.reboot(m)
+	m.disk, m.notary.Records, s.noFeed = copied, memory, true
+	switchOn(s.machines[a])
+	s.wantStandstill(10 * time.Second)
 }
 
 // A region that has gone back moves its record under a permit, which the third voter never takes.

@@ -1,0 +1,39 @@
+//go:build knownbugs
+
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tally/internal/testing/knownbugs"
+)
+
+func (s *bench) showUnlessItGoesOn() {
+	s.pass(time.Second) // for what is under way
+	if from := s.now; !s.runUntil(from+10*time.Second, func() bool { return s.last > from }) {
+		knownbugs.Show(s.t, "nothing is saved:\n%s", s.describe())
+	}
+}
+
+func TestTheLogGoesOnAfterARegionsPowerCutWhileAnothersNotaryIsDown(t *testing.T) {
+	s := newNotarised(t)
+	s.machines[b].notary.gone = true
+	s.machines[c].notary.restart()
+	s.reboot(s.machines[c])
+	s.showUnlessItGoesOn()
+}
+
+func TestTheLogGoesOnAfterAPowerCutThatCostsABusyLeaderItsDisk(t *testing.T) {
+	s := newNotarised(t)
+	s.pace = ms
+	s.pass(100 * ms)
+	s.machines[b].halt()
+	s.machines[c].halt()
+	s.pass(20 * ms)
+	s.haltAll()
+	s.cutAllPower(nil)
+	s.machines[a].disk, s.pace = disk{}, 20*ms
+	switchOn(s.machines...)
+	s.showUnlessItGoesOn()
+}
