@@ -65,13 +65,18 @@ func TestAVoterThatCannotSyncIsNotLeftOutIfItHoldsMore(t *testing.T) {
 	s := newNotarised(t)
 	s.machines[a].halt()
 	s.pass(time.Second)
-	m := s.machines[c]
+	mute := s.report(b).Leader
+	m := s.machines[b+c-mute]
+	s.net.streams, s.pace = nil, ms
+	s.pass(100 * ms)
 	copied, memory := m.disk.copy(), maps.Clone(m.notary.Records)
-	s.pass(time.Second)
-	s.machines[b].notary.gone = true
+	s.net.delay[m.place][mute] = cut // So it gives receipts of which no signature is left.
+	s.pass(30 * ms)
+	s.machines[mute].notary.gone = true
 	s.pass(time.Second)
 	s.reboot(m)
-	m.disk, m.notary.Records, s.noFeed = copied, memory, true
+	m.disk, m.notary.Records, s.pace = copied, memory, 20*ms
+	s.link(b, c, 28*ms)
 	switchOn(s.machines[a])
 	s.wantStandstill(10 * time.Second)
 }

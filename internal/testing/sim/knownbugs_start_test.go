@@ -19,6 +19,7 @@ func (s *bench) showUnlessItGoesOn() {
 func TestTheLogGoesOnAfterARegionsPowerCutWhileAnothersNotaryIsDown(t *testing.T) {
 	s := newNotarised(t)
 	s.machines[b].notary.gone = true
+	s.pass(time.Second)
 	s.machines[c].notary.restart()
 	s.reboot(s.machines[c])
 	s.showUnlessItGoesOn()
