@@ -16,3 +16,6 @@ It also refuses a `--data` with no signing key while the folder that it last use
 **Tests.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`, and `TestAMistypedDataFolderCostsAVoterNothing` in `internal/ops/operator`.
 
 **Cost.** To go on without a volume that is gone for good, the operator deletes that file. To leave a readable folder by `--data`, it renames that.
+
+**What is left** was looked at again, and nothing was written. A note beside the mark would pass the expected failure, but a reboot takes it, and that is when a volume is missing.
+Only the log or the notary could keep it, and a volume that is gone for good would then need a new command.
