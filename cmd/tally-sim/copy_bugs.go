@@ -31,7 +31,7 @@ var copyBugs = []trial{
 	{breaks("findings", "forget a loss in the archive at a restart", retention+"doubts.go",
 		"d.own, d.loaded = d.noted, true", "d.loaded = true"), test(retention, "TestARestartForgetsNoLoss")},
 	{breaks("notaries", "know a notary by its address", "internal/notary/appointment/identity.go",
-		"case keeps, name == id.name:", "case keeps, true:"), sprung(5, "crossed-notaries", resumed)},
+		"case keeps, name == id.name:", "case keeps, true:"), sprung(5, "crossed-notaries", resumed+"|takes another's notary")},
 	{unwitnessed, sprung(15, "read-errors", "first-day: tally resume "+resumed)},
 	{unwitnessed, sprung(5, "old-notaries", resumed+"|"+wentOn)},
 	{unwitnessed, sprung(5, "late-network", wentOn)},

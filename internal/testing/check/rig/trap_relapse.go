@@ -163,7 +163,13 @@ func (s step) crossNotaries(users Users) error {
 		rotate(1)
 		defer rotate(0)
 		s.startAll(notaries, voters)
-		return s.giveFalseWord(voters)
+		err := s.giveFalseWord(voters)
+		for _, n := range voters {
+			if call := s.Admin.Call(s.ctx, 2*time.Second, n.Target, record.GetStatus, record.Request{}); call.Err() == nil && call.Answer.Node.Voter.Notary.Problem == "" {
+				err = errors.Join(err, fmt.Errorf("%s takes another's notary for its own", n.Name))
+			}
+		}
+		return err
 	})
 }
 
