@@ -5,12 +5,14 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
+	"tally/internal/net/pki"
 )
 
 func (n *node) credentialStatus(lapsed int) *tallyv1.CredentialStatus {
 	credential := n.Credentials.Status()
 	return &tallyv1.CredentialStatus{
 		Serial: credential.Serial, ExpiresMs: credential.Expires.UnixMilli(), CaExpiresMs: credential.CAExpires.UnixMilli(), CaDigest: credential.CADigest,
+		StoredCertificate: pki.Outdated(n.Credentials),
 		LapsedConnections: uint32(lapsed), Revocations: uint32(len(n.Credentials.Trust().Revoked)),
 	}
 }

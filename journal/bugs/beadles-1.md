@@ -4,5 +4,5 @@
 - **How it showed.** The learner asked only the addresses in its genesis and its `peers`, for ever.
 - **Cause.** It kept a note of the voters beside its credential, and used that only to ask for trust.
 - **Fix.** The feed also asks the voters in that note, while it is of a later epoch than the node's log.
-- **Test.** The second half of `TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved` in `internal/node/enrolment`. Without the fixes it was seen to fail in its first half.
+- **Test.** The second half of `TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved` in `internal/node/enrolment`. Without the fixes it was seen to fail in its first half. The script that was its expected failure now passes.
 - **Cost.** None. A learner that loses both its folders is set up anew, with a sitting voter among its `peers`.

@@ -44,6 +44,16 @@ func (c *Credentials) Install(renewed *x509.Certificate) error {
 	return err
 }
 
+// Outdated returns the certificate in a holder's file, if the one in force could not be written there, and otherwise nil.
+func Outdated(c *Credentials) []byte {
+	if m, _ := c.fresh(); m.unwritten {
+		if stored, err := parseCredential(m.credentialPEM); err == nil {
+			return stored.Leaf.Raw
+		}
+	}
+	return nil
+}
+
 // replaces reports whether a certificate is a voter's renewal of another, with a new key. Its holder has the only copy
 // of that key, and whoever deploys the holder's files may still have the old one.
 func replaces(renewed, old *x509.Certificate) bool {

@@ -17,6 +17,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
+	"tally/verify"
 )
 
 // settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
@@ -43,16 +44,17 @@ The command then fails all the same, since the holder is still served until that
 			if hasSite(command) {
 				return withSite(a.revokeInFolder)(command, args)
 			}
+			var unsecured error
 			err := a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
 				before := c.Credentials.Logged().Revoked.TimeOf(args[0])
 				if err := revokeInLog(ctx, cluster, args[0]); err != nil {
 					return err
 				}
-				wait.Sleep(command.Context(), settling)
-				keepRevocation(ctx, c, args[0], before)
+				unsecured = secureRevocation(ctx, c, cluster, args[0], before)
+				wait.Sleep(command.Context(), settling) // Meanwhile the notaries fetch its proof too.
 				return nil
 			})
-			if err != nil {
+			if err := cmp.Or(err, unsecured); err != nil {
 				return err
 			}
 			return a.print(map[string]any{"revoked": args[0], "logged": true}, func(w io.Writer) {
@@ -69,15 +71,40 @@ func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial s
 	})
 }
 
+// secureRevocation waits until a logged revocation would outlive two voters: the admin's settings hold it, or the third does.
+func secureRevocation(ctx context.Context, c connection, cluster *operator.Operator, nameOrSerial string, before int64) error {
+	for {
+		unkept := keepRevocation(ctx, c, nameOrSerial, before)
+		if unkept == nil {
+			return nil
+		}
+		holding, _ := cluster.AskEveryVoter(ctx, func(voter operator.Registrar) error {
+			_, err := voter.ListHolders(ctx, new(tallyv1.ListHoldersRequest)) // It answers only once it has caught up.
+			return err
+		})
+		if holding == verify.Seats {
+			return nil
+		}
+		if !wait.Sleep(ctx, time.Second) {
+			return withExit(exitUnavailable, fmt.Errorf("the revocation is logged and in force, but a voter lacks it and so do these settings, so a successor could lose it; "+
+				"run this again, or with --dir: %w", unkept))
+		}
+	}
+}
+
 // keepRevocation has the admin's settings learn a revocation, so that a successor gets it even if the entry is lost.
 // A node can prove it only from the next state hash on.
-func keepRevocation(ctx context.Context, c connection, nameOrSerial string, before int64) {
-	ctx, cancel := context.WithTimeout(ctx, provingTime)
+func keepRevocation(ctx context.Context, c connection, nameOrSerial string, before int64) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), provingTime) // The revocation may have used up the timeout.
 	defer cancel()
 	for {
-		_ = c.Keeper.Refresh(ctx) // The revocation holds all the same.
-		if c.Credentials.Logged().Revoked.TimeOf(nameOrSerial) != before || !wait.Sleep(ctx, provingPoll) {
-			return
+		_ = c.Keeper.Refresh(ctx) // What it has learned shows below.
+		// A serial number keeps the time of its first revocation.
+		if revoked := c.Credentials.Logged().Revoked; revoked.TimeOf(nameOrSerial) != before || revoked[nameOrSerial] != 0 {
+			return c.Credentials.Keep()
+		}
+		if !wait.Sleep(ctx, provingPoll) {
+			return errors.New("no node has proved it yet")
 		}
 	}
 }
@@ -130,7 +157,7 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 			_, _ = c.Keeper.KeepUnlogged(file)                     // The folder has it, and the command fails anyway.
 			c.Keeper.Remind(ctx)
 		case c.Credentials.Trust().Revoked.TimeOf(target) == before:
-			keepRevocation(ctx, c, target, before)
+			return keepRevocation(ctx, c, target, before)
 		}
 		return nil
 	})

@@ -34,10 +34,12 @@ func (o *Operator) AwaitRenewals(ctx context.Context) {
 	})
 }
 
-// Reliance names the nodes that a change of trust would shut out, by the certificates that they show now.
+// Reliance names the nodes that a change of trust would shut out, by the certificates that they show now, or would after a restart.
 type Reliance struct {
 	// Seated are the seats' voters, and their notaries.
 	Seated, Others []string
+	// Unwritten are those among them that have renewed, and could not write that.
+	Unwritten []string
 	// Silent are those of the seats that could not be asked.
 	Silent []string
 }
@@ -68,6 +70,12 @@ func (o *Operator) Reliance(ctx context.Context, next pki.Trust) (r Reliance, _ 
 		})
 	}
 	_ = asking.Wait() // none fails
+	// This comes second, so that no renewal falls between the two.
+	for _, a := range o.crawl(ctx, slices.Concat(o.voters, o.learners), neighbours) {
+		if stored, err := x509.ParseCertificate(a.status.GetCredential().GetStoredCertificate()); err == nil && next.Check(stored) != nil {
+			shown[a.status.GetName()], r.Unwritten = stored, append(r.Unwritten, a.status.GetName())
+		}
+	}
 	for _, name := range neededToVote(newestMembership(best), answers) {
 		if certificate := shown[name]; certificate == nil {
 			r.Silent = append(r.Silent, name)

@@ -240,6 +240,8 @@ func (s *Site) awaitRenewed(ctx context.Context, cluster *operator.Operator, nex
 		var behind []string
 		enrolled, behind = s.progress(listing, pki.RootOf(next.Authorities[0]))
 		switch behind = slices.Concat(behind, r.Seated, r.Others); {
+		case len(r.Unwritten) > 0 && (!force || len(r.Seated) > 0):
+			return fmt.Errorf("these nodes cannot write their renewals, and would not start again: %s; make their credential.pem writable, or renew each here and deploy that file", listOf(r.Unwritten))
 		case len(behind) > 0 && !force:
 			return fmt.Errorf("these nodes have not renewed yet: %s; start them or revoke them, or add --force: one that has enrolled renews when it returns", listOf(behind))
 		case len(r.Seated) > 0:

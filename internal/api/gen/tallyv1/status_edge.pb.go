@@ -33,9 +33,11 @@ type CredentialStatus struct {
 	// The verified index from which a log holds the newest revocations and CAs that this node's log has.
 	TrustIndex uint64 `protobuf:"varint,6,opt,name=trust_index,json=trustIndex,proto3" json:"trust_index,omitempty"`
 	// How many revocations the node knows, from the log and from its CA file.
-	Revocations   uint32 `protobuf:"varint,7,opt,name=revocations,proto3" json:"revocations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revocations uint32 `protobuf:"varint,7,opt,name=revocations,proto3" json:"revocations,omitempty"`
+	// The certificate that a restart would use, if the node could not write its renewal.
+	StoredCertificate []byte `protobuf:"bytes,8,opt,name=stored_certificate,json=storedCertificate,proto3" json:"stored_certificate,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CredentialStatus) Reset() {
@@ -115,6 +117,13 @@ func (x *CredentialStatus) GetRevocations() uint32 {
 		return x.Revocations
 	}
 	return 0
+}
+
+func (x *CredentialStatus) GetStoredCertificate() []byte {
+	if x != nil {
+		return x.StoredCertificate
+	}
+	return nil
 }
 
 // TrafficStatus counts since the start.
@@ -318,7 +327,7 @@ var File_tally_v1_status_edge_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x1atally/v1/status_edge.proto\x12\btally.v1\"\xfc\x01\n" +
+	"\x1atally/v1/status_edge.proto\x12\btally.v1\"\xab\x02\n" +
 	"\x10CredentialStatus\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12\x1d\n" +
 	"\n" +
@@ -328,7 +337,8 @@ const file_tally_v1_status_edge_proto_rawDesc = "" +
 	"\x12lapsed_connections\x18\x05 \x01(\rR\x11lapsedConnections\x12\x1f\n" +
 	"\vtrust_index\x18\x06 \x01(\x04R\n" +
 	"trustIndex\x12 \n" +
-	"\vrevocations\x18\a \x01(\rR\vrevocations\"\xdf\x02\n" +
+	"\vrevocations\x18\a \x01(\rR\vrevocations\x12-\n" +
+	"\x12stored_certificate\x18\b \x01(\fR\x11storedCertificate\"\xdf\x02\n" +
 	"\rTrafficStatus\x12 \n" +
 	"\vconnections\x18\x01 \x01(\rR\vconnections\x12\x1d\n" +
 	"\n" +
