@@ -18,8 +18,15 @@ func (a *Archive) excuse(ctx context.Context, size uint64, failure error) error 
 	if err != nil {
 		return failure
 	}
-	if s, err := parseSeal(raw); err == nil && a.history.Abandoned(s.Certificate, s.Handovers...) {
+	if s, err := parseSeal(raw); err == nil && (a.history.Abandoned(s.Certificate, s.Handovers...) || a.isPassedOver(s)) {
 		return errAbandoned
 	}
 	return failure
+}
+
+// isPassedOver reports that a seal is of another founding on this successor's ancestors, and not of a founding on this one, whose epoch
+// would be later. A founding signs only what it carries over, so such a seal does not show that its cluster ever ran.
+func (a *Archive) isPassedOver(s Seal) bool {
+	c, g := s.Certificate, a.history.Genesis()
+	return g.Base != nil && c.Cluster.Carried() && !a.history.Descends(c.Cluster) && c.Epoch <= g.Membership.Epoch
 }

@@ -1,11 +1,16 @@
 package archive_test
 
 import (
+	"crypto/sha256"
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 func TestASuccessorPassesOverTheSealsOfWhatItAbandoned(t *testing.T) {
@@ -57,4 +62,39 @@ func TestTheSealOfASuccessorThatWasGivenUpIsNotCalledDamaged(t *testing.T) {
 	if _, err := logtest.Must(archive.Open(folder, second.Genesis)).Newest(t.Context()); !errors.Is(err, archive.ErrConflict) || errors.Is(err, archive.ErrDamaged) {
 		t.Errorf("it gives %v", err)
 	}
+}
+
+// giveSealToAFounding changes the era of the only seal's certificate.
+func giveSealToAFounding(t *testing.T, folder string, epoch verify.Epoch) {
+	name := logtest.Must(filepath.Glob(filepath.Join(folder, "*", "seals", "*", "*")))[0]
+	raw := logtest.Must(os.ReadFile(name))
+	at := raw[len("tally seal\n")+1:][:verify.CertificateSize]
+	c := logtest.Must(verify.ParseCertificate(at))
+	c.Cluster, c.Epoch = verify.CarriedEra([4]byte{}, verify.Tail{}), epoch
+	copy(at, c.Append(nil))
+	sum := sha256.Sum256(raw[:len(raw)-sha256.Size])
+	copy(raw[len(raw)-sha256.Size:], sum[:])
+	testkit.Must(t, os.WriteFile(name, raw, 0o600))
+}
+
+func TestTheSealOfAFoundingThatWasPassedOverStopsNoSuccessor(t *testing.T) {
+	folder, log := t.TempDir(), logtest.New("passed over")
+	log.Fill(pack + 1)
+	second := log.Successor()
+	second.Fill(1)
+	ancestor, a := logtest.Must(archive.Open(folder, log.Genesis)), logtest.Must(archive.Open(folder, second.Genesis))
+	save(t, ancestor, sourceOf(log), 0, pack)
+
+	giveSealToAFounding(t, folder, second.Genesis.Membership.Epoch+1) // That one has left this successor behind.
+	_, err := a.Newest(t.Context())
+	testkit.WantError(t, err, archive.ErrConflict)
+
+	giveSealToAFounding(t, folder, second.Genesis.Membership.Epoch)
+	_, err = ancestor.Newest(t.Context())
+	testkit.WantError(t, err, archive.ErrConflict)
+	if newest, err := a.Newest(t.Context()); err != nil || newest.Anchor.Size() != 0 {
+		t.Fatalf("%d entries count as sealed: %v", newest.Anchor.Size(), err)
+	}
+	save(t, a, sourceOf(second), 0, pack)
+	checkSeals(t, a, pack)
 }

@@ -96,12 +96,13 @@ type Archive struct {
 	elsewhere atomic.Pointer[roots.Source]          // see UseRoots
 	kept      *lru.Cache[roots.Subtree, keptAnswer] // what that has answered
 
-	partless  *lru.Cache[uint64, time.Time] // until when a pack that has lost its head counts as having lost parts too
-	report    atomic.Pointer[func(error)]
-	claim     claim
-	synced    atomic.Bool
-	fetches   singleflight.Group // of heads
-	lastTable atomic.Uint64
+	partless   *lru.Cache[uint64, time.Time] // until when a pack that has lost its head counts as having lost parts too
+	report     atomic.Pointer[func(error)]
+	claim      claim
+	synced     atomic.Bool
+	identified atomic.Bool        // its label has been seen
+	fetches    singleflight.Group // of heads
+	lastTable  atomic.Uint64
 
 	partCounts *lru.Cache[uint64, int]      // of the packs that Check has seen with several
 	foundGone  *lru.Cache[uint64, struct{}] // the packs that a request has shown to lack an object, until a check finds them

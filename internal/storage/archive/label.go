@@ -26,6 +26,20 @@ func (a *Archive) Identify(ctx context.Context) error {
 	}
 	if errors.Is(err, ErrMissing) {
 		return ErrUnlabelled
+	} else if err == nil {
+		a.identified.Store(true)
+	}
+	return err
+}
+
+// write calls the bucket's Put or Create. Once the label has been seen, nothing else is written without it.
+func (a *Archive) write(ctx context.Context, store func(context.Context, string, []byte) error, name string, data []byte) error {
+	if a.identified.Load() && name != a.labelName() {
+		ctx = bucket.Beside(ctx, a.labelName())
+	}
+	err := store(ctx, name, data)
+	if errors.Is(err, bucket.ErrMoved) {
+		return ErrUnlabelled
 	}
 	return err
 }

@@ -84,7 +84,7 @@ func (a *Archive) readSeal(ctx context.Context, known *verify.History, prefix ve
 	}
 	s, err := parseSeal(raw)
 	if err == nil {
-		if known, err = s.check(known, prefix); err != nil && !a.history.Descends(s.Certificate.Cluster) {
+		if known, err = s.check(known, prefix); err != nil && !a.history.Descends(s.Certificate.Cluster) && !a.isPassedOver(s) {
 			err = fmt.Errorf("%w: %w", errForeignSeal, err)
 		}
 	}
@@ -110,7 +110,7 @@ func (a *Archive) saveSeal(ctx context.Context, source Source, anchor Anchor) er
 		return fmt.Errorf("this node's own seal of size %d: %w", anchor.Size(), err)
 	}
 	if errors.Is(found, ErrMissing) {
-		if err := a.objects.Create(ctx, name, s.encode()); !errors.Is(err, bucket.ErrExists) {
+		if err := a.write(ctx, a.objects.Create, name, s.encode()); !errors.Is(err, bucket.ErrExists) {
 			return err
 		}
 		var theirs Seal

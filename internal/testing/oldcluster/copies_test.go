@@ -93,18 +93,8 @@ func TestADiskIsKeptWhileItsNodeDoesNotSeeTheArchive(t *testing.T) {
 	c.MustRun("release", a.Name)
 	c.MustRun("release", learner.Name)
 	learner.Stop()
-	for _, n := range c.Voters { // A write that is under way would put a part of the archive on the bare mount point.
-		n.Stop()
-	}
 	c.takeArchiveAway(t)
 	testkit.Must(t, os.Mkdir(c.archive, 0o700))
-	a.Start(c.retaining...)
-	for _, n := range c.Voters[1:] {
-		n.Start("--archive", c.archive)
-	}
-	for _, n := range c.Voters {
-		n.AwaitReady()
-	}
 	c.MustFail(6, []string{"release", a.Name}, "mount it")
 	if out := c.MustRun("release", "--config", learner.Dir); !strings.Contains(out, "Keep the rest of its disk") {
 		t.Errorf("of a learner that need not see the archive, release says %s", out)

@@ -51,6 +51,17 @@ func FromMedium(ctx context.Context) context.Context {
 
 func fromMedium(ctx context.Context) bool { return ctx.Value(mediumKey{}) != nil }
 
+type besideKey struct{}
+
+// ErrMoved means that a write found the folder without the object that Beside named.
+var ErrMoved = errors.New("the folder is not the one that it was")
+
+// Beside is for a writer that knows the bucket by one of its objects. Under the context that it returns, a folder is written only
+// while it has that object, and that one's own folder is never made. So nothing lands on a mount point that has become bare.
+func Beside(ctx context.Context, name string) context.Context {
+	return context.WithValue(ctx, besideKey{}, name)
+}
+
 // Open returns the bucket at a folder's path, or at
 // s3://BUCKET/PREFIX?region=REGION&endpoint=URL. It contacts nothing.
 func Open(location string) (Bucket, error) { return OpenVia(location, nil) }

@@ -64,11 +64,17 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 	if err := errors.Join(ctx.Err(), f.checkRoot()); err != nil {
 		return err
 	}
-	dir := f.path(path.Dir(name))
-	if err := os.MkdirAll(dir, 0o750); err != nil {
+	top := "."
+	if known, ok := ctx.Value(besideKey{}).(string); ok {
+		if _, err := os.Stat(f.path(known)); errors.Is(err, fs.ErrNotExist) {
+			return ErrMoved
+		}
+		top = path.Dir(known)
+	}
+	if err := f.makeBelow(top, path.Dir(name)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(dir, unfinished)
+	file, err := os.CreateTemp(f.path(path.Dir(name)), unfinished)
 	if err != nil {
 		return err
 	}
@@ -82,6 +88,20 @@ func (f folder) Put(ctx context.Context, name string, data []byte) error {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	return f.syncParents(name)
+}
+
+// makeBelow makes a folder and its parents, but not one of those, nor any above it.
+func (f folder) makeBelow(top, dir string) error {
+	if _, err := os.Stat(f.path(dir)); err == nil || dir == top || dir == "." {
+		return err
+	}
+	if err := f.makeBelow(top, path.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(f.path(dir), 0o750); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
 }
 
 // keepIfUnreadable gives a second name to a file that is about to be replaced unread. It may be another history's, or readable tomorrow.
