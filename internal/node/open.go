@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -65,6 +66,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: seeds, Thin: s.Thin,
 		Voter: n.voter, Keys: enrolment.ReportKeys{Credentials: n.Credentials, Facts: n.replica.Facts}, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
+	n.replica.AskForScraps(func() []string { return n.feed.Witnesses(math.MaxInt) })
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Keeper: n.keeper, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
 		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,

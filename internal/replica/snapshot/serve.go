@@ -12,6 +12,7 @@ import (
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
 	"tally/internal/storage/roots"
+	"tally/internal/storage/scraps"
 	"tally/internal/storage/store"
 	"tally/machine"
 )
@@ -33,6 +34,8 @@ type Source interface {
 	CheckGivenUp(from, to uint64) error
 	// Roots describes a run of subtrees of packs.
 	Roots(first roots.Subtree, count int) ([]roots.Node, error)
+	// Scraps gives what the node holds of a part of the log that the archive has lost.
+	Scraps(q scraps.Question) (scraps.Answer, error)
 }
 
 // Server sends snapshots to peers, under one budget for all of them.
@@ -53,7 +56,7 @@ func NewServer(source Source, transfers int, bytesPerSecond int64) *Server {
 // Serve carries out one transfer. The caller closes conn.
 func (s *Server) Serve(conn net.Conn) error {
 	l := newLink(conn)
-	kind, body, err := l.next(24, frameTimeout)
+	kind, body, err := l.next(maxQuestion, frameTimeout)
 	if err != nil {
 		return err
 	}
@@ -64,6 +67,8 @@ func (s *Server) Serve(conn net.Conn) error {
 		return s.sendPrefixBeforeLoss(l, r.U64(), r.U64(), r.U64())
 	case kind == msgAskRoots:
 		return s.sendRoots(l, body)
+	case kind == msgAskScraps:
+		return s.sendScraps(l, body)
 	}
 	release, err := s.places.Take(transport.PeerOf(conn))
 	if err != nil {
@@ -125,8 +130,10 @@ func (l *link) offer(o Offer) ([]int, error) {
 }
 
 func (s *Server) sendPaced(l *link, kind uint8, body []byte) error {
-	if err := s.pace.WaitN(context.Background(), len(body)); err != nil {
-		return err
+	for left := len(body); left > 0; left -= s.pace.Burst() {
+		if err := s.pace.WaitN(context.Background(), min(left, s.pace.Burst())); err != nil {
+			return err
+		}
 	}
 	return l.send(kind, body)
 }

@@ -1,4 +1,4 @@
-// Package roots keeps the Merkle roots of the packs that a voter has pruned.
+// Package roots keeps the Merkle roots of the packs that a node has pruned.
 //
 // The proof of an archived entry leads through the roots of other packs. The archive has each of those twice, so
 // without a third place the loss of two packs could make intact ones unprovable. With it, a lost pack hides no other.

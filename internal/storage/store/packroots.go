@@ -10,6 +10,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/roots"
+	"tally/internal/storage/scraps"
 )
 
 const (
@@ -85,27 +86,30 @@ func (s *Store) rootsInLog(v *view, of roots.Subtree) (n roots.Node, err error) 
 	return n, nil
 }
 
-// findRoots is a [roots.Source] of what this store, any voter or a skipped log holds.
+// findRoots is a [roots.Source] of what this store, a skipped log or any other node holds.
 func (s *Store) findRoots(ctx context.Context, first roots.Subtree, count int) ([]roots.Node, error) {
 	run, err := s.PackRoots(ctx, first, count)
 	if voters := s.otherVoters(); err != nil && len(voters) > 0 {
 		run, err = wait.Hedge(ctx, len(voters), nextVoterAfter, func(err error) bool { return err == nil },
 			func(ctx context.Context, i int) ([]roots.Node, error) { return voters[i](ctx, first, count) })
 	}
-	if err != nil {
-		if kept, unknown := s.skippedRoots(first, count); unknown == nil {
-			return kept, nil
-		}
+	if err == nil {
+		return run, nil
 	}
-	return run, err
+	v := s.view.Load()
+	return roots.Each(first, count, func(of roots.Subtree) (roots.Node, error) {
+		if name := (scraps.Name{Level: roots.PackLevel + of.Height, N: of.N}); name.End() <= v.first() {
+			if hashes, found := s.lostHashes(ctx, v, name); found {
+				return roots.Node{Hashes: hashes, IDs: roots.AnyIDs}, nil
+			}
+		}
+		return roots.Node{}, err
+	})
 }
 
-// saveRoots makes a voter's roots durable up to the end of a pack, before it prunes so far.
-// A full disk must not stop the prune that would free it. The archive has just shown those heads, so keepRoots copies them from there.
+// saveRoots makes a node's roots durable up to the end of a pack, before it prunes so far.
+// A full disk must not stop the prune that would free it. The archive has just shown those heads, so a voter's keepRoots copies them from there.
 func (s *Store) saveRoots(v *view, end uint64) error {
-	if !s.options.Voter {
-		return nil
-	}
 	first := v.first() / archive.PackSize
 	packs, err := roots.Each(roots.Subtree{N: first}, int(end/archive.PackSize-first), func(pack roots.Subtree) (roots.Node, error) { return s.rootsInLog(v, pack) })
 	if err == nil {

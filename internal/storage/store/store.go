@@ -34,6 +34,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/roots"
+	"tally/internal/storage/scraps"
 	"tally/verify"
 )
 
@@ -141,6 +142,8 @@ type openFolder struct {
 	backing        backing
 	falsePacks     falsePacks
 	voters         atomic.Pointer[func() []roots.Source]
+	peers          atomic.Pointer[func() []scraps.Peer]
+	scraps         *scraps.Finder
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
 	ctx     context.Context // ends at Close
@@ -180,7 +183,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	s := &Store{caller: context.Background()}
 	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
-	s.idle = make(idleReaders, maxIdleReaders)
+	s.idle, s.scraps = make(idleReaders, maxIdleReaders), scraps.NewFinder()
 	s.repairs, s.falsePacks.found = newRepairer(s), make(chan struct{}, 1)
 	s.UseArchive(o.Archive, o.Retain > 0)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

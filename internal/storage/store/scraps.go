@@ -1,0 +1,143 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/bits"
+
+	"tally/internal/storage/archive"
+	"tally/internal/storage/roots"
+	"tally/internal/storage/scraps"
+	"tally/verify"
+)
+
+// What the archive has lost may lie in a skipped log, or on other nodes. Those may be of another history, or have wrong results,
+// so package scraps proves all of it against this store's own trees.
+
+func isLostInArchive(err error) bool {
+	return errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrDamaged)
+}
+
+// UsePeers tells the store how to ask the other nodes for what the archive has lost.
+func (s *Store) UsePeers(peers func() []scraps.Peer) { s.peers.Store(&peers) }
+
+func (s *Store) scrapSources() scraps.Sources {
+	from := scraps.Sources{Local: []scraps.Source{s.archivedScraps, s.Scraps}}
+	if peers := s.peers.Load(); peers != nil {
+		from.Peers = *peers
+	}
+	return from
+}
+
+// peakOver is the subtree of the base that holds an index before First.
+func (v *view) peakOver(index uint64) scraps.Peak {
+	level := bits.Len64(v.first()^index) - 1
+	at := bits.OnesCount64(v.first()>>level) - 1
+	return scraps.Peak{Name: scraps.Name{Level: level, N: index >> level}, Hashes: [trees]verify.Hash{v.base.Entries.Peaks()[at], v.base.Results.Peaks()[at]}}
+}
+
+// lostHashes finds a subtree that lies before First.
+func (s *Store) lostHashes(ctx context.Context, v *view, of scraps.Name) ([trees]verify.Hash, bool) {
+	return s.scraps.Hashes(ctx, s.scrapSources(), v.peakOver(of.First()), of)
+}
+
+// lostRecords finds some from an index on. Within the log, where only an attachment can be lacking, it finds one.
+func (s *Store) lostRecords(v *view, from, to uint64, want scraps.Want) []Record {
+	peak := scraps.Peak{Name: scraps.Name{N: from}}
+	if from < v.first() {
+		peak = v.peakOver(from)
+	} else if hashes, found := s.ownHashes(v, peak.Name); found {
+		peak.Hashes = hashes
+	} else {
+		return nil
+	}
+	ctx, cancel := s.whileWanted()
+	defer cancel()
+	return s.scraps.Records(ctx, s.scrapSources(), peak, from, to, want)
+}
+
+// archivedScraps is a [scraps.Source] of the hashes that the archive still has.
+func (s *Store) archivedScraps(ctx context.Context, q scraps.Question) (scraps.Answer, error) {
+	answer, a := scraps.Answer{Hashes: map[scraps.Name][trees]verify.Hash{}}, s.archive.Load().Archive
+	if a == nil {
+		return answer, nil
+	}
+	for name := range q.Names() {
+		if hashes, err := a.Claimed(ctx, name.Level, name.N); err == nil {
+			answer.Hashes[name] = hashes
+		} else if name.Level < roots.PackLevel { // The rest are in the same head.
+			break
+		}
+	}
+	return answer, nil
+}
+
+// Scraps is a [scraps.Source] of what lies on this node's own disk.
+func (s *Store) Scraps(ctx context.Context, q scraps.Question) (scraps.Answer, error) {
+	answer := scraps.Answer{Hashes: map[scraps.Name][trees]verify.Hash{}}
+	s.addScraps(&answer, q)
+	for name := range q.Names() {
+		if name.Level < roots.PackLevel || name.End() > s.First() {
+			continue
+		}
+		if run, err := s.rootFiles().Read(ctx, roots.Subtree{Height: name.Level - roots.PackLevel, N: name.N}, 1); err == nil {
+			answer.Hashes[name] = run[0].Hashes
+		}
+	}
+	skips, _ := s.skips() // What cannot be read is not held.
+	top := q.From.Within(max(q.Top, roots.PackLevel))
+	for _, k := range skips {
+		if !k.moved || k.first > top.End() || k.end.Size() <= top.First() || ctx.Err() != nil {
+			continue
+		}
+		s.readingSkipped.Lock()
+		old, err := s.OpenSetAside(k.dir)
+		s.readingSkipped.Unlock()
+		if err == nil {
+			old.addScraps(&answer, q)
+			_ = old.Close() // It was only read.
+		}
+	}
+	return answer, ctx.Err()
+}
+
+// addScraps adds what the log and its base have, and the answer lacks.
+func (s *Store) addScraps(answer *scraps.Answer, q scraps.Question) {
+	v := s.view.Load()
+	for name := range q.Names() {
+		if _, known := answer.Hashes[name]; known {
+			continue
+		}
+		if hashes, found := s.ownHashes(v, name); found {
+			answer.Hashes[name] = hashes
+		}
+	}
+	if pack := q.Pack(); v.first() < pack.End() && v.size > pack.First() && (!s.options.Thin || q.Want != scraps.WholeRecords) {
+		answer.Near = true
+	}
+	if q.Want == scraps.NoRecords || len(answer.Records) > 0 || q.From.N < v.first() {
+		return
+	}
+	for index, size := q.From.N, 0; len(answer.Records) < q.Count && size < scraps.EnoughBytes; index++ {
+		batch, err := s.batch(v, index, index+1)
+		if err != nil || q.Want == scraps.WholeRecords && batch[0].Entry.Withheld != nil {
+			return
+		}
+		r := batch[0]
+		answer.Records, size = append(answer.Records, r), size+len(r.Entry.Command)+len(r.Entry.Attachment)+len(r.Result)
+	}
+}
+
+// ownHashes gives a subtree that ends within the log, or is a peak of its base. It never asks the archive.
+func (s *Store) ownHashes(v *view, of scraps.Name) (hashes [trees]verify.Hash, found bool) {
+	if of.End() > v.size || of.End() <= v.first() && v.peakOver(of.First()).Name != of {
+		return hashes, false
+	}
+	for tree := range trees {
+		var err error
+		if hashes[tree], err = s.subtree(v, tree, of.Level, of.N); err != nil {
+			return hashes, false
+		}
+	}
+	return hashes, true
+}
