@@ -23,8 +23,9 @@ func (r *Replica) ServeScraps(conn net.Conn) {
 // A node of an earlier release refuses.
 func (r *Replica) AskForScraps(learners func() []string) {
 	r.store.UsePeers(func() (peers []scraps.Peer) {
-		for _, address := range slices.Concat(r.otherSeats(), learners()) {
-			peers = append(peers, scraps.Peer{Address: address, Ask: func(ctx context.Context, q scraps.Question) (scraps.Answer, error) {
+		voters := r.otherSeats()
+		for i, address := range slices.Concat(voters, learners()) {
+			peers = append(peers, scraps.Peer{Address: address, Voter: i < len(voters), Ask: func(ctx context.Context, q scraps.Question) (scraps.Answer, error) {
 				conn, err := r.cfg.Dial(ctx, address)
 				if err != nil {
 					return scraps.Answer{}, err

@@ -1,10 +1,12 @@
 package retention
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
 	"tally/internal/storage/disk"
+	"tally/internal/storage/scraps"
 	testkit "tally/internal/testing/kit"
 )
 
@@ -40,5 +42,29 @@ func TestAVoterLooksOnceForWhatASnapshotHasSkipped(t *testing.T) {
 		want(s, false, "after the give-up")
 		testkit.Must(t, s.Close())
 		want(start(), false, "after a restart, before any look")
+	})
+}
+
+func TestAWipedVoterIsNotReadyWhileAnotherHoldsAGivenUpPack(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		holder, o := open(t, h.retaining(disk.NewMem(), objects)), h.retaining(disk.NewMem(), objects)
+		h.jump(t, holder, 30, 4*pack+7)
+		h.fill(t, holder)
+		s := open(t, o)
+		s.BackAs("a")
+		s.UsePeers(func() []scraps.Peer { return []scraps.Peer{{Voter: true, Ask: holder.Scraps}} })
+		objects.lose(t, "*00000.*")
+		objects.lose(t, "*12288.*") // Nobody has this one.
+		testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, 4*pack)))
+		h.fill(t, s)
+		if err := retainAWhile(s); !s.Unbacked() {
+			t.Fatalf("it counts as back, and another voter has the last copy of a pack: %v", err)
+		}
+		if err := errors.Join(retainAWhile(holder), retainAWhile(s)); s.Unbacked() {
+			t.Fatalf("it still waits: %v", err)
+		}
 	})
 }

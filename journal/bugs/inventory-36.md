@@ -8,8 +8,12 @@
 
 **Fix.** A node hashes such a pack's parts, and proves and serves by that. A model tester found that this hid a damaged head, which now raises its alarm all the same. A restore leaves the roots, and adds the backup's.
 
-**Still open.** If the parts are gone too, and no voter or backup has the roots, the sibling hashes are nowhere, unless a learner still holds those packs. Learners are not asked for roots. An earlier seal may still prove some packs, but only under an old certificate; see [inventory-37](inventory-37.md).
+**Second fix.** Only voters were asked for roots, though a learner may hold the lost packs, or have pruned them. Now every node keeps the roots of what it prunes, and all are asked, as [executors-5](executors-5.md) describes.
 
-**Test.** `TestANodeReadsPacksWhoseHeadsAreLostWithNoVotersRoots` and `TestARestoreKeepsTheRootsOfPacksThatTheBackupLacks`.
+**Still open.** No node that can be called has the sibling hash: all pruned those packs under an earlier release, or came after the loss. Nodes that only dial out are not asked, and a sibling is not summed up from halves that two nodes hold.
+If the hash is nowhere, no proof into today's tree exists, since it would be a preimage of that tree's node. An earlier seal still proves the entries under an old certificate, which is how `tally audit` reads them. But no seal covers results, and every read of an entry promises its result.
+A new kind of answer, with an old certificate and no result, was not built.
 
-**Cost.** A read of a lost pack lists its group, at most every 2 s.
+**Test.** `TestANodeReadsPacksWhoseHeadsAreLostWithNoVotersRoots`, `TestARestoreKeepsTheRootsOfPacksThatTheBackupLacks`, and `TestALearnersRootsProveThePacksBesideTwoThatAreLost`, which was seen to fail with no learner asked.
+
+**Cost.** A read of a lost pack lists its group, at most every 2 s. A learner keeps 84 bytes for each pack that it prunes.

@@ -6,10 +6,10 @@
 
 **Cause.** Only the pack's head could prove them.
 
-**Fix.** A log that reaches the pack's end yields the pack's root, even if it starts inside. That root is proved against the node's own tree, and the log then gives the entries and their proofs.
+**Fix.** At first only a log that reached the pack's end was served, since it yields the pack's root. Now the nodes put their parts together: see [executors-5](executors-5.md).
 
-**Still open.** A log that ends inside the pack leads to no known root. Its own old certificate would not show the entry to be in today's log, and an answer has one certificate, which is also the node's verified index. Another node that has the rest of the pack could give the proof, as a model tester showed with a thin learner, but nodes do not put their parts together.
+**Still open.** The log ends inside the pack, and no node that can be called has the entries or hashes that follow. Nothing then leads from it to today's tree. Its own certificate would prove the entries, but not their results: see [inventory-36](inventory-36.md).
 
 **Test.** `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart`. `TestALogThatWasSetAsideWithWrongResultsIsNotServed` guards the proof.
 
-**Cost.** Each hash of such a proof opens the folder again.
+**Cost.** Each such read opens the folder again.

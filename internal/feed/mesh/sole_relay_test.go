@@ -32,7 +32,7 @@ func TestTheOnlyHeadsWordKeepsNoRangeFromAnotherLearner(t *testing.T) {
 	c := newCluster(t)
 	relay, leaf := c.soleRelay()
 	voter := c.voters[0]
-	// The leaf dials out, so it keeps a link to each voter by itself.
+	leaf.callOn(voter)
 	head, below := &link{conn: voter.callerNamed(relay.cfg.Name).conn}, &link{conn: voter.callerNamed(leaf.cfg.Name).conn}
 	voter.mu.Lock()
 	defer voter.mu.Unlock()

@@ -52,11 +52,13 @@ func (d *drill) mustServeThin(payment client.Command, index uint64, nodes ...*te
 		}
 		reader.Close()
 	}
-	if !d.Genesis.BornSwitched() { // Rules 1 prove no statement.
-		if out := d.MustRun("history", "1", "--unproved"); !strings.Contains(out, "(4 bytes)") {
-			d.t.Errorf("the history is %s", out)
-		}
-	} else if out := d.MustRun("statement", "1"); !strings.Contains(out, "(4 bytes, lost)") || !strings.Contains(out, ",memo,") {
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, "still there"))
+	d.submit(client.LedgerCommand(ledger.Transfer{From: 1, Amount: 1}, ""))
+	statement := []string{"statement", "1"}
+	if !d.Genesis.BornSwitched() { // Rules 1 prove no result.
+		statement = append(statement, "--unproved")
+	}
+	if out := d.MustRun(statement...); !strings.Contains(out, "(4 bytes, lost)") || !strings.Contains(out, ",still there,") {
 		d.t.Errorf("the statement is %s", out)
 	}
 }

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -100,10 +101,12 @@ func (l *link) next(limit int, timeout time.Duration) (kind uint8, body []byte, 
 	case len(l.buf) == 0:
 		return 0, nil, errOutOfTurn
 	case l.buf[0] == msgRefusal:
-		return 0, nil, fmt.Errorf("the source refuses: %.200q", l.buf[1:])
+		return 0, nil, fmt.Errorf("%w: %.200q", errRefused, l.buf[1:])
 	}
 	return l.buf[0], l.buf[1:], nil
 }
+
+var errRefused = errors.New("the source refuses")
 
 var errOutOfTurn = fmt.Errorf("%w: a frame is out of turn", wire.ErrMalformed)
 

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"errors"
 	"net"
 
 	"tally/internal/storage/scraps"
@@ -15,7 +16,9 @@ func FetchScraps(ctx context.Context, conn net.Conn, q scraps.Question) (scraps.
 		return scraps.Answer{}, err
 	}
 	body, err := l.receive(msgScraps, scraps.MaxAnswerSize, frameTimeout)
-	if err != nil {
+	if errors.Is(err, errRefused) {
+		return scraps.Answer{}, scraps.ErrRefused
+	} else if err != nil {
 		return scraps.Answer{}, err
 	}
 	return scraps.ParseAnswer(q, body)

@@ -67,7 +67,7 @@ func (a *Archive) fromKept(ctx context.Context, s roots.Subtree) (node, error) {
 	}
 	run, err := (*source)(ctx, s, 1)
 	if err != nil && ctx.Err() == nil {
-		if summed, unbuilt := a.fromBelow(ctx, s, a.headsFirst); unbuilt == nil {
+		if summed, unbuilt := a.fromParts(ctx, s); unbuilt == nil {
 			run, err = []node{summed}, nil
 		}
 	}

@@ -113,27 +113,21 @@ func hashPart(raw []byte) (hashedPart, error) {
 	return p, nil
 }
 
-// fromObjects sums up a subtree from the heads that are left, and the parts of the others.
-func (a *Archive) fromObjects(ctx context.Context, s roots.Subtree) (node, error) {
+// fromParts sums up a subtree from the heads that are left, and the parts of the others.
+func (a *Archive) fromParts(ctx context.Context, s roots.Subtree) (node, error) {
 	if n, err := a.fromHeads(ctx, s); !unusable(err) {
 		return n, err
-	}
-	return a.fromBelow(ctx, s, a.fromObjects)
-}
-
-// fromBelow sums up a pack from its parts, and a larger subtree from its halves.
-func (a *Archive) fromBelow(ctx context.Context, s roots.Subtree, half claimant) (node, error) {
-	if s.Height == 0 {
+	} else if s.Height == 0 {
 		t, err := a.table(ctx, s.N)
 		if err != nil {
 			return node{}, err
 		}
 		return node{Hashes: [trees]verify.Hash{t.hash(EntryTree, packLevel, 0), t.hash(ResultTree, packLevel, 0)}, IDs: roots.AnyIDs}, nil
 	}
-	right, err := half(ctx, s.Below(1).After(1)) // That has the loss, so it fails first.
+	right, err := a.fromParts(ctx, s.Below(1).After(1)) // That has the loss, so it fails first.
 	if err != nil {
 		return node{}, err
 	}
-	left, err := half(ctx, s.Below(1))
+	left, err := a.fromParts(ctx, s.Below(1))
 	return roots.Parent(left, right), err
 }

@@ -29,6 +29,7 @@ var errNotFound = errors.New("the nodes' parts do not prove it")
 // Peer is another node.
 type Peer struct {
 	Address string
+	Voter   bool
 	Ask     Source
 }
 

@@ -65,7 +65,7 @@ func TestCrashWhileAPrunedStoreRebuildsItsIndex(t *testing.T) {
 	random := rand.New(rand.NewPCG(9, 10))
 	fsys.SetHook(func(_ disk.Op, name string) error {
 		if filepath.Dir(name) == testDir || random.IntN(100) == 0 {
-			h.checkReindexed(t, fsys.Crash(random), first)
+			t.Run("crash", func(t *testing.T) { h.checkReindexed(t, fsys.Crash(random), first) }) // Or all the copies stay in memory.
 		}
 		return nil
 	})

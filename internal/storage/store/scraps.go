@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/roots"
@@ -27,6 +28,20 @@ func (s *Store) scrapSources() scraps.Sources {
 		from.Peers = *peers
 	}
 	return from
+}
+
+// AVoterMayHoldAPack reports that another voter has a whole pack among those from one index up to another, or does not answer.
+func (s *Store) AVoterMayHoldAPack(first, end uint64) bool {
+	ctx, cancel := s.whileWanted()
+	defer cancel()
+	peers := s.peers.Load()
+	return peers != nil && slices.ContainsFunc((*peers)(), func(p scraps.Peer) bool {
+		if !p.Voter {
+			return false
+		}
+		holds, err := p.Ask.HoldsAPack(ctx, first, end)
+		return holds || err != nil && !errors.Is(err, scraps.ErrRefused)
+	})
 }
 
 // peakOver is the subtree of the base that holds an index before First.

@@ -181,6 +181,7 @@ func TestLearnersReadBackWhatTheyPruneAndEachObjectIsStoredOnce(t *testing.T) {
 	sent, listings := server.Requests("learner")-all, server.Listings("learner")-listed
 	packs := int(c.Voters[0].Status().GetVerifiedIndex() / archive.PackSize)
 	looks := packs + int(time.Since(began)/time.Minute) + 1
+	t.Log(sent, listings, packs, looks, server.RequestsOnEntries("learner")-before)
 	if listings > 2*looks*len(c.Learners) || sent > (6*looks+3*packs)*len(c.Learners) {
 		t.Fatalf("the learners sent %d requests with %d listings, where each had cause for %d looks at %d packs", sent, listings, looks, packs)
 	}

@@ -108,6 +108,8 @@ func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes(t *testing.T) {
 		t.Fatalf("replace says %+v", out)
 	}
 	c.MustRun("credentials", "revoke", a.Name, "--dir", c.Dir)
+	a.Stop()
+	testkit.Must(t, os.WriteFile(part, spoilt, 0o600)) // It may have had the time to mend that.
 	if out := c.Run("release", "--config", a.Dir); out.Code != 6 || !strings.Contains(out.Stdout, "the pack at index 8192") {
 		t.Fatalf("release says %+v", out)
 	}

@@ -50,7 +50,7 @@ at_the_end() { for receipt in receipt-*.json; do tally verify "$receipt"; done; 
 }
 
 // firstVoter matches where the runbooks name one of the first three voters, and not its seat or its notary.
-var firstVoter = regexp.MustCompile(`(host\[|revoke |found bank )([abc])([^-\w])`)
+var firstVoter = regexp.MustCompile(`(host\[|revoke |tally release |found bank )([abc])([^-\w])`)
 
 // The first section's voters run on other hosts, prune, and give way to a1, b1 and c1 on the hosts that the later sections name.
 func TestTheRunbooksWorkOnAnOldCluster(t *testing.T) {
