@@ -52,14 +52,16 @@ func (d *drill) mustServeThin(payment client.Command, index uint64, nodes ...*te
 		}
 		reader.Close()
 	}
-	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, "still there"))
-	d.submit(client.LedgerCommand(ledger.Transfer{From: 1, Amount: 1}, ""))
-	statement := []string{"statement", "1"}
-	if !d.Genesis.BornSwitched() { // Rules 1 prove no result.
-		statement = append(statement, "--unproved")
+	lost, kept := 1, 1 // of the two payments with a memo
+	if d.Genesis.Lost()[0].First < index {
+		lost, kept = 2, 0
 	}
-	if out := d.MustRun(statement...); !strings.Contains(out, "(4 bytes, lost)") || !strings.Contains(out, ",still there,") {
-		d.t.Errorf("the statement is %s", out)
+	out, withheld := d.Run("statement", "1"), `,"(4 bytes, lost)",`
+	if !d.Genesis.BornSwitched() && strings.Contains(out.Stderr, "only once tally upgrade finish has been run") { // Rules 1 prove no statement.
+		out, withheld = d.Run("history", "1", "--unproved"), "(4 bytes)"
+	}
+	if out.Code != 0 || strings.Count(out.Stdout, withheld) != lost || strings.Count(out.Stdout, `"memo"`) != kept {
+		d.t.Errorf("%d memos are lost and %d are kept, and it says %+v", lost, kept, out)
 	}
 }
 

@@ -173,16 +173,16 @@ func TestLearnersReadBackWhatTheyPruneAndEachObjectIsStoredOnce(t *testing.T) {
 	}
 	before, all, listed, began := server.RequestsOnEntries("learner"), server.Requests("learner"), server.Listings("learner"), time.Now()
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex(), c.Learners...)
-	if sent, again := server.RequestsOnEntries("learner")-before, server.Overwrites(); sent == 0 || again > 0 {
-		t.Fatalf("the learners sent %d requests on entries, and %d objects were stored again", sent, again)
-	}
 	// A learner looks at most once for each pack, and once a minute. A look is a listing, the label before and after, the head in turn,
 	// the head before its step, and a listing of the give-ups. Before it prunes a pack it reads its head twice, and its part.
 	sent, listings := server.Requests("learner")-all, server.Listings("learner")-listed
 	packs := int(c.Voters[0].Status().GetVerifiedIndex() / archive.PackSize)
 	looks := packs + int(time.Since(began)/time.Minute) + 1
-	t.Log(sent, listings, packs, looks, server.RequestsOnEntries("learner")-before)
-	if listings > 2*looks*len(c.Learners) || sent > (6*looks+3*packs)*len(c.Learners) {
+	parts, again := server.RequestsOnEntries("learner")-before, server.Overwrites()
+	if parts == 0 || parts > packs*len(c.Learners) || again > 0 {
+		t.Fatalf("the learners sent %d requests on the entries of %d packs, and %d objects were stored again", parts, packs, again)
+	}
+	if listings > 2*looks*len(c.Learners) || sent > min((6*looks+3*packs)*len(c.Learners), 6*(listings+len(c.Learners))+3*parts) {
 		t.Fatalf("the learners sent %d requests with %d listings, where each had cause for %d looks at %d packs", sent, listings, looks, packs)
 	}
 }

@@ -62,10 +62,24 @@ func (c *old) startBeside(t *testing.T, saved func() error) {
 	t.Helper()
 	a, b := c.Voters[0], c.Voters[1]
 	b.Start(c.retaining...)
-	b.AwaitReady()
+	checks := map[int64]bool{}
+	c.Await(func() error {
+		s := b.Status()
+		if s.GetNotReady() == "" {
+			t.Fatalf("it is ready from index %d on, and the archive lacks a pack that a voter holds", s.GetStorage().GetFirstIndex())
+		}
+		if s.GetStorage().GetFirstIndex() > 0 {
+			checks[s.GetStorage().GetArchiveFoundMs()] = true
+		}
+		if len(checks) < 6 {
+			return fmt.Errorf("it has checked the archive only %d times", len(checks))
+		}
+		return nil
+	})
 	c.mustKeep(t, a)
 	a.Stop()
 	a.Start("--archive", c.archive)
+	b.AwaitReady()
 	c.MustRun("status", "--wait", "--timeout", "60s")
 	testkit.Must(t, saved())
 }

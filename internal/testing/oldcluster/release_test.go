@@ -99,6 +99,12 @@ func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes(t *testing.T) {
 	a := c.Voters[0]
 	c.holdMore(a, c.Voters[1:]...)
 	newcomer := c.replace("a", a, "d")
+	c.Await(func() error { // If it found no seal at first, it would save its whole log, and so mend the pack.
+		if newcomer.Status().GetStorage().GetArchiveFoundMs() == 0 {
+			return errors.New("the newcomer has not checked the archive")
+		}
+		return nil
+	})
 	part := c.glob(fmt.Sprintf("*/packs/*/%020d.[0-9a-f]*", 2*archive.PackSize))[0]
 	sound := logtest.Must(os.ReadFile(part))
 	spoilt := slices.Clone(sound)
@@ -108,8 +114,6 @@ func TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes(t *testing.T) {
 		t.Fatalf("replace says %+v", out)
 	}
 	c.MustRun("credentials", "revoke", a.Name, "--dir", c.Dir)
-	a.Stop()
-	testkit.Must(t, os.WriteFile(part, spoilt, 0o600)) // It may have had the time to mend that.
 	if out := c.Run("release", "--config", a.Dir); out.Code != 6 || !strings.Contains(out.Stdout, "the pack at index 8192") {
 		t.Fatalf("release says %+v", out)
 	}
