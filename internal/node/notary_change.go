@@ -75,7 +75,7 @@ func (c voterControl) AppointNotary(ctx context.Context, request *tallyv1.Appoin
 	if err := config.CheckNotary(address, c.Settings.Address); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	if !c.notary.allowed() {
+	if !c.notary.allowed() && c.notary.caller() == nil { // A wiped voter knows of its notary before it has any log.
 		return connect.NewError(connect.CodeFailedPrecondition, "the cluster still runs under the previous release's rules; give the notaries to tally upgrade finish")
 	}
 	next := c.notary.greet(ctx, address)

@@ -169,6 +169,9 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 	if why := openLosses[r.Loss]; why != "" {
 		c.detail += "; " + why + ", so the voters do not go on by themselves"
 	}
+	if own := r.Seats[r.Seat]; own.HasNotary && !own.Vouched && !own.Lost {
+		c.detail += "; its notary has no record of its listed key"
+	}
 	if mayStartUnattended(r) {
 		c.action = "Bring back both other voters and their notaries. The three then go on by themselves."
 		if own := r.Seats[r.Seat]; own.Vouched && !own.Lost {

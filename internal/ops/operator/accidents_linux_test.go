@@ -83,7 +83,7 @@ func (a *accidents) perhapsCutPower() (cut bool) {
 // What status says of a seat that R17 cannot account for.
 const (
 	lostVotes  = "so the voters do not go on by themselves"
-	lostRecord = "it vouches for no listed key"
+	lostRecord = "its notary has no record of its listed key"
 )
 
 // perhapsCutPowerAmidLoss is for an accident that leaves a voter with no notary's word until it is readmitted.

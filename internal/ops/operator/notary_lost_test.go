@@ -26,6 +26,13 @@ func TestALostNotaryAndAnotherVotersPowerCut(t *testing.T) {
 			cutPower(t, c.Voters)
 			c.MustRun(replaceNotary("b", next)...)
 		},
+		"are ended by a new notary for a wiped voter": func(_ *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
+			c.Voters[1].Kill()
+			c.Voters[1].Wipe()
+			c.Voters[1].Start()
+			c.Voters[1].AwaitOwnAlarm("notary_unreachable")
+			c.MustRun(replaceNotary("b", next)...)
+		},
 		"need a resume once that voter's region may have been restored": func(t *testing.T, c *testcluster.Cluster, next *testcluster.Node) {
 			cutPower(t, []*testcluster.Node{c.Voters[2], c.Notaries[2]})
 			c.AwaitAlarm("c", "voter_unproven")

@@ -48,7 +48,8 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		if err := o.checkNotary(ctx, cluster, voter, address); err != nil {
 			return unlessSilent(err)
 		}
-		if cluster.rules() > voter.Status.GetState().GetRules() {
+		// One that waits for its notary copies no log.
+		if voter.notary() == nil && cluster.rules() > voter.Status.GetState().GetRules() {
 			return fmt.Errorf("%w: %s has yet to reach the upgrade in the log", ErrUnreachable, voter.Name)
 		}
 		// The voter pauses as it takes its next key. If its notary is silent, it gives up the present one at once.
