@@ -15,7 +15,7 @@ const (
 	// it is what brings them to equal shares, as in TCP Vegas.
 	spareWindow = 16 << 10
 
-	// targetDelay is the queueing that a full lane is held to. It keeps the farthest region under 50 ms.
+	// targetDelay is the queueing that a full lane on a quick way is held to. It keeps the farthest region under 50 ms.
 	targetDelay = 12 * time.Millisecond
 	// With room in the window, a lane counts as overloaded only once all its commands have been this late for so
 	// long. The loss of a voter adds less, and the late commands of a stall come all at once.
@@ -33,6 +33,9 @@ const (
 	probeEvery  = time.Second
 	probeRounds = 2
 	probeAfter  = 200 * time.Millisecond
+	// On a slow way probes are probeGap rounds apart. They would otherwise take up most of the time, and set the rate.
+	probeGap           = 12
+	longestProbePeriod = 8 * probeEvery
 )
 
 // window is how much a voter may have in its lane. It follows the delay of the commands, so it finds the limit
@@ -83,7 +86,7 @@ type probe struct {
 func newWindow() window { return window{limit: restingWindow} }
 
 // observe learns from saved commands. full says whether others were waiting for room.
-// The times count from the start of some second.
+// The times count from a multiple of longestProbePeriod by the wall clock.
 func (w *window) observe(sent, now time.Duration, cost int, full bool) {
 	latency, r := max(now-sent, 1), &w.round
 	w.base = cmp.Or(w.base, latency)
@@ -143,7 +146,7 @@ func (w *window) judge(r round) {
 		w.rest(r)
 	case r.end < w.narrowTo:
 		w.limit, w.before = max(int(r.steady*(w.base+narrowDelay).Seconds())+spareWindow, w.limit*7/8), round{}
-	case r.end/probeEvery != r.start/probeEvery && r.end-w.easeAt > probeAfter:
+	case r.end/w.probePeriod() != r.start/w.probePeriod() && r.end-w.easeAt > probeAfter:
 		w.limit, w.before, w.probe = r.sustaining(min(aim, r.least))/2, cmp.Or(w.before, r), probe{probeRounds, round{start: r.end}}
 	case r.least <= aim:
 		w.limit, w.before = max(w.limit, r.sustaining(aim)+spareWindow), round{}
@@ -152,10 +155,20 @@ func (w *window) judge(r round) {
 	}
 }
 
+// probePeriod is a power of two of seconds, so that lanes which differ in it still meet.
+func (w *window) probePeriod() time.Duration {
+	period := probeEvery
+	for period < min(probeGap*w.base, longestProbePeriod) {
+		period *= 2
+	}
+	return period
+}
+
 // aim is the latency that a full lane is held to. Each lane knows its base only roughly, so by delay alone one of
 // them would starve the others. One that gets less than its third of the log therefore puts up with more.
+// So does one on a slow way: there noise would cause a cut in most rounds, and a round could win back only a few percent.
 func (w *window) aim() time.Duration {
-	return w.base + time.Duration(float64(targetDelay)*min(max(w.share.fairness(), 0.75), 3))
+	return w.base + max(time.Duration(float64(targetDelay)*min(max(w.share.fairness(), 0.75), 3)), w.base/3)
 }
 
 // rest lets the window of a lane that has room drift to its resting size, and keeps it well above the lane's use.

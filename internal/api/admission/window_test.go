@@ -149,3 +149,26 @@ func TestTheWindowStaysOutOfTheWayOfAHighRate(t *testing.T) {
 		t.Errorf("of 450,000 commands a second %.0f were saved, and waited %d times", used*m.capacity, waits)
 	}
 }
+
+// A starved host or a long way is slow however little it is given, so a smaller window only lowers the rate.
+func TestABacklogOnASlowWayDrainsAtItsCapacity(t *testing.T) {
+	for _, way := range []struct{ least, uneven time.Duration }{{40 * ms, 10 * ms}, {100 * ms, 500 * ms}, {300 * ms, 40 * ms}} {
+		m, chance, saved := newModel(3000), rand.New(rand.NewPCG(0, 2)), 0
+		m.run(1, time.Second)
+		for m.freeAt = m.now + 2*time.Second; m.now < 90*time.Second; m.now += ms {
+			if m.now%(200*ms) == 0 {
+				m.extra = way.least + time.Duration(chance.Int64N(int64(way.uneven)))
+			}
+			for i := range m.lanes {
+				m.lanes[i].saved = 0
+				if m.step(&m.lanes[i], 20); m.now > 30*time.Second {
+					saved += m.lanes[i].saved
+				}
+			}
+		}
+		late := m.lanes[0].latencies[len(m.lanes[0].latencies)-1]
+		if used := float64(saved) / 60 / m.capacity; used < 0.7 || late > 3*(way.least+way.uneven) {
+			t.Errorf("on %v with up to %v more, %.0f%% of the capacity was used, and the last command took %v", way.least, way.uneven, 100*used, late)
+		}
+	}
+}
