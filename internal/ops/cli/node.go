@@ -39,9 +39,10 @@ func (a *app) learnerCommand() *cobra.Command {
 
 // nodeOptions are the flags of a node that are not in its settings file.
 type nodeOptions struct {
-	path    string
-	verbose bool
-	lab     labSwitches
+	path     string
+	verbose  bool
+	oneClock bool
+	lab      labSwitches
 }
 
 func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command {
@@ -50,6 +51,8 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 	flags.StringVar(&options.path, "config", "", "the node's folder, or its node.json; other flags override that file")
 	flags.BoolVar(&options.verbose, "verbose", false, "log details too")
 	flags.AddFlagSet(settingFlags(role, new(config.Node)))
+	flags.BoolVar(&options.oneClock, "one-clock", false, "set by tally dev, whose voters share a clock")
+	_ = flags.MarkHidden("one-clock") // It exists.
 	options.lab.bind(flags)
 	_ = command.MarkFlagRequired("config")
 
@@ -119,7 +122,7 @@ func override(settings, given *pflag.FlagSet) (err error) {
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) error {
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
-		Logger: a.logger(options.verbose),
+		Logger: a.logger(options.verbose), OneClock: options.oneClock,
 	}
 	if err := options.lab.apply(&c); err != nil {
 		return err

@@ -130,7 +130,7 @@ func Nodes(dir string) ([]Node, error) {
 }
 
 func (n Node) start() (*child.Process, error) {
-	return child.Start(n.Log, n.Role, "--config", n.folder)
+	return child.Start(n.Log, n.Role, "--config", n.folder, "--one-clock")
 }
 
 // Run starts the nodes and calls use, then stops them all. If a node exits before use calls ready, that ends

@@ -30,6 +30,7 @@ type host struct {
 	disk     *disktest.Faulty
 	crowded  atomic.Bool  // the disk reports 1% free
 	ahead    atomic.Int64 // of the true time
+	oneClock bool
 	stop     func()
 }
 
@@ -62,7 +63,7 @@ func (h *host) start() {
 	running.Go(func() {
 		err := node.Run(ctx, node.Config{
 			Settings: h.settings, MachineName: ledger.Name, Machine: ledger.Factory, Logger: logger, FS: hostDisk{h.disk, &h.crowded},
-			Clock: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())) },
+			Clock: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())) }, OneClock: h.oneClock,
 		})
 		logger.Warn("ended", "error", err)
 	})
