@@ -23,7 +23,7 @@ Several had one cause, a fault of the product: admission took a starved voter fo
 
 | test | what had been lost | now |
 |---|---|---|
-| `Fill`, and every test that calls it | It waited out `ErrFull`, and replaced commands that expired. | Any error fails the test. |
+| `Fill`, and every test that calls it | It waited out `ErrFull`, and replaced commands that expired. | It was [loosened and tightened once more](loosened-tests.md). |
 | `TestNoErrorThatDeniesSavingMatchesACommandThatWasSent` | The client no longer had to take 2,000 commands at once. | It has to. |
 | `TestDeafStreamsHoldUpNoReceipt`, `TestABadOrDeafStreamHoldsUpNoOther`, `TestFramesMayBeCutAnywhere` | They resent after a refusal. | One refusal fails them. |
 | The lab's `TestRunWithFaults` and `TestRunAcrossMachines` | A client could be too busy at 200 commands/s. | That option is gone. |
