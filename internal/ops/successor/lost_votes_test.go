@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -13,19 +14,21 @@ import (
 
 	"tally/client"
 	"tally/internal/base/wait"
+	"tally/internal/consensus"
 	"tally/internal/ops/successor"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
 
+const recordHeader = 9 // with the length after the first byte
+
 // zeroRecordsFrom zeroes the first voter's records from the payment's batch on, except those that hold one of the spared texts.
 func (d *drill) zeroRecordsFrom(payment client.Command, spared ...[]byte) {
-	const header = 9 // with the length after the first byte
 	file, raw := logFile(d.Voters[0])
 	batch := bytes.Index(raw, payment.Attachment)
-	for at, end := 0, 0; at+header <= len(raw); at = end {
-		end = min(len(raw), at+header+int(binary.BigEndian.Uint32(raw[at+1:])))
+	for at, end := 0, 0; at+recordHeader <= len(raw); at = end {
+		end = min(len(raw), at+recordHeader+int(binary.BigEndian.Uint32(raw[at+1:])))
 		if end > batch && !slices.ContainsFunc(spared, func(text []byte) bool { return bytes.Contains(raw[at:end], text) }) {
 			clear(raw[at:end])
 		}
@@ -74,5 +77,67 @@ func TestBatchesOfTwoLanesWhoseVotesAreDamagedAreInherited(t *testing.T) {
 	}
 	if f := d.mustFound(found); !slices.Contains(f.Uncertified, successor.Command{Index: index, ID: payment.ID, Submitter: "admin"}) {
 		t.Errorf("entry %d has a receipt and a sound batch, and is not among %v", index, f.Uncertified)
+	}
+}
+
+// signAlone has the first voter sign some commands that only one other voter gets, and kills it. It returns its log file in records.
+func (d *drill) signAlone(count int) (commands []client.Command, last uint64, file string, records [][]byte) {
+	d.Voters[2].Stop()
+	for i := range count {
+		commands = append(commands, client.Command{ID: client.NewID(), Opaque: true, Data: fmt.Append(nil, i)})
+		last = d.submit(commands[i], d.Voters[0]).Index
+	}
+	d.submit(pay(1)) // So it has synced the blocks of all those.
+	d.Voters[0].Kill()
+	file, raw := logFile(d.Voters[0])
+	for len(raw) >= recordHeader {
+		size := min(len(raw), recordHeader+int(binary.BigEndian.Uint32(raw[1:])))
+		records, raw = append(records, raw[:size]), raw[size:]
+	}
+	return commands, last, file, records
+}
+
+func recordOf(records [][]byte, c client.Command) int {
+	return slices.IndexFunc(records, func(r []byte) bool { return bytes.Contains(r, c.ID[:]) })
+}
+
+func isBatch(record []byte) bool {
+	r, _ := consensus.DecodeRecord(record[recordHeader:])
+	_, is := r.(*consensus.Batch)
+	return is
+}
+
+func TestALogThatIsCutShortBehindOlderDamageIsNotTakenForWhole(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	commands, _, file, records := d.signAlone(8)
+	for _, r := range records[recordOf(records, commands[0]):] {
+		if decoded, _ := consensus.DecodeRecord(r[recordHeader:]); consensus.LastStamp([]consensus.Record{decoded}).Cluster == d.Genesis.ID() {
+			r[recordHeader+1] ^= 1
+			break
+		}
+	}
+	testkit.Must(t, os.WriteFile(file, bytes.Join(records[:recordOf(records, commands[7])], nil), 0o600))
+	d.fence(d.Voters[0])
+	d.MustFail(4, d.found(d.planVoters("d", "e")...), "its last votes", "--give-up")
+}
+
+func TestABlockIsRebuiltFromItsBatchesAlone(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	commands, last, file, records := d.signAlone(4)
+	for _, r := range records[recordOf(records, commands[1]):recordOf(records, commands[2])] {
+		if !isBatch(r) {
+			r[len(r)-1] ^= 1
+		}
+	}
+	testkit.Must(t, os.WriteFile(file, bytes.Join(records, nil), 0o600))
+	d.fence(d.Voters[0])
+	found := append(d.found(d.planVoters("d", "e")...), "--dry-run")
+	if _, owed, refused := strings.Cut(d.Run(found...).Stderr, "--give-up "); refused {
+		found = append(found, "--give-up", strings.TrimSpace(owed))
+	}
+	if f := d.mustFound(found); f.Certified <= last {
+		t.Errorf("it has %d certified entries, and the batches of all up to entry %d are sound", f.Certified, last)
 	}
 }

@@ -100,11 +100,11 @@ func (e *estate) mend(m *mending, stretches []*held) *held {
 	}
 	fillers := append([]*held{nil}, stretches...)
 	if journal := m.Blocks[0].Journal; journal != nil {
-		if own, _, err := e.replay(m, journal, stretches); err == nil && len(own.Endings) > 0 && e.isContinuedBy(own) {
+		if own, u, err := e.replay(m, journal, stretches); err == nil && len(own.Endings) > 0 && e.isContinuedBy(own) {
 			own.Votes = consensus.Votes{}
 			return own // It may have the change of membership that the next certificate needs.
 		} else if err == nil {
-			fillers = append(fillers, own)
+			fillers = append(fillers, own, own.withUnslotted(u.Unslotted))
 		}
 	}
 	for _, filler := range fillers {
@@ -243,8 +243,9 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 		}
 		if m.JournalDamaged && (u.Left > 0 || len(u.Unslotted.Runs) > 0) {
 			signed := h.end() + u.Left
-			if !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() && !h.wouldContinue(u.Unslotted, other) }) {
-				h.addUnslotted(u.Unslotted)
+			longer := h.withUnslotted(u.Unslotted)
+			if !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() && !longer.continues(other.end(), other.Root) }) {
+				h = longer
 			}
 			// The damage may have taken other batches with the votes, so the operator must still give those up.
 			signed = max(signed, h.end()+1)

@@ -35,23 +35,20 @@ func (e *estate) takeVotes(stretches []*held) error {
 	return nil
 }
 
-// addUnslotted ends a voter's stretch with the batches whose votes are lost.
-func (h *held) addUnslotted(u consensus.Unslotted) {
+// withUnslotted is a voter's stretch, and then the batches whose votes are lost.
+func (h *held) withUnslotted(u consensus.Unslotted) *held {
+	if len(u.Runs) == 0 {
+		return h
+	}
+	longer := *h
+	longer.Stretch, longer.entries, longer.unslotted = new(*h.Stretch), slices.Clip(h.entries), true
+	longer.Tails, longer.Root = append(slices.Clip(h.Tails), u.Tail), u.Tail.Root
 	for _, run := range u.Runs {
 		for i := range run.Len() {
-			h.entries = append(h.entries, run.Entry(i))
+			longer.entries = append(longer.entries, run.Entry(i))
 		}
 	}
-	if len(u.Runs) > 0 {
-		h.Tails, h.Root, h.unslotted = append(h.Tails, u.Tail), u.Tail.Root, true
-	}
-}
-
-// wouldContinue reports whether those batches bear out all of another stretch.
-func (h *held) wouldContinue(u consensus.Unslotted, other *held) bool {
-	longer := held{Stretch: &Stretch{First: h.First}, start: h.start, entries: slices.Clip(h.entries)}
-	longer.addUnslotted(u)
-	return longer.continues(other.end(), other.Root)
+	return &longer
 }
 
 // oweLostVotes is for a founding in which no surviving voter has all its votes. Nothing then says how many entries they were for.

@@ -2,7 +2,11 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"slices"
+
+	"tally/verify"
 )
 
 // errAbandoned is a true seal of an ancestor, under a certificate that lies past what the successor inherited.
@@ -24,9 +28,17 @@ func (a *Archive) excuse(ctx context.Context, size uint64, failure error) error 
 	return failure
 }
 
-// isPassedOver reports that a seal is of another founding on this successor's ancestors, and not of a founding on this one, whose epoch
-// would be later. A founding signs only what it carries over, so such a seal does not show that its cluster ever ran.
+// Disowning ends a successor's nonce with the mark of a parent that it has given up whole, and so does not list.
+func Disowning(nonce verify.Hash, parent verify.ClusterID) verify.Hash {
+	const kept = len(nonce) - 3
+	mark := sha256.Sum256(slices.Concat(nonce[:kept], parent[:]))
+	copy(nonce[kept:], mark[:])
+	return nonce
+}
+
+// isPassedOver reports that a seal is of such a parent, or of another founding on this successor's ancestors. A founding signs only
+// what it carries over, which does not show that its cluster ever ran. One on this successor would have a later epoch.
 func (a *Archive) isPassedOver(s Seal) bool {
 	c, g := s.Certificate, a.history.Genesis()
-	return g.Base != nil && c.Cluster.Carried() && !a.history.Descends(c.Cluster) && c.Epoch <= g.Membership.Epoch
+	return g.Base != nil && !a.history.Descends(c.Cluster) && (Disowning(g.Nonce, c.Cluster) == g.Nonce || c.Cluster.Carried() && c.Epoch <= g.Membership.Epoch)
 }

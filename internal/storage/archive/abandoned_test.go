@@ -62,6 +62,10 @@ func TestTheSealOfASuccessorThatWasGivenUpIsNotCalledDamaged(t *testing.T) {
 	if _, err := logtest.Must(archive.Open(folder, second.Genesis)).Newest(t.Context()); !errors.Is(err, archive.ErrConflict) || errors.Is(err, archive.ErrDamaged) {
 		t.Errorf("it gives %v", err)
 	}
+	second.Genesis.Nonce = archive.Disowning(second.Genesis.Nonce, first.Genesis.ID())
+	if newest, err := logtest.Must(archive.Open(folder, second.Genesis)).Newest(t.Context()); err != nil || newest.Anchor.Size() != 0 {
+		t.Errorf("a successor that has given it up counts %d entries as sealed: %v", newest.Anchor.Size(), err)
+	}
 }
 
 // giveSealToAFounding changes the era of the only seal's certificate.

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -44,8 +45,9 @@ func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)
 			v.damagedTo, v.bridging = at, true
 		}
 	}
-	// A folder that was cut off and shows no damage has lost its end, at the border of two records.
-	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || v.damagedTo == 0}, err
+	_, unmarked := disk.ReadFile(s.options.FS, filepath.Join(dir, shortName))
+	short := !errors.Is(unmarked, fs.ErrNotExist) || v.damagedTo == 0 // An earlier release leaves no mark, but cuts off no whole log.
+	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || short}, err
 }
 
 type salvager struct {

@@ -16,12 +16,16 @@ import (
 // What follows damage may be the last copy of saved entries, so only the operator deletes it.
 const SetAsideDir = "set-aside"
 
+// shortName is an empty file in such a folder whose log may have been synced beyond its files' end.
+const shortName = "short"
+
 // setAside keeps all that settle is about to cut off or give up, and returns the folder, or "" if nothing is to go.
 // A crash part of the way leaves the loss for the next Open to find, which sets the rest aside.
 func (r *recovery) setAside() (dir string, err error) {
 	s := r.store
 	from := r.givenUpFrom()
-	if _, end := bounds(r.log); end <= from {
+	_, end := bounds(r.log)
+	if end <= from {
 		return "", nil
 	}
 	if dir, err = s.newSetAside(); err != nil {
@@ -30,6 +34,9 @@ func (r *recovery) setAside() (dir string, err error) {
 	files := filepath.Join(dir, logDir)
 	if err = s.log.copyBetween(r.log, from, r.end, files); err == nil {
 		err = s.keepLabels(dir)
+	}
+	if err == nil && (end < r.found.synced || r.endUnknown) {
+		err = disk.WriteFile(s.options.FS, filepath.Join(dir, shortName), nil)
 	}
 	if err != nil && (r.loss != nil || !disk.IsFull(err)) { // The start fails, and the next sets all aside in one folder. This one has only copies.
 		return "", errors.Join(err, disk.RemoveAll(s.options.FS, dir))
