@@ -215,7 +215,7 @@ type interrupted struct {
 }
 
 func (c interrupted) Value(key any) any {
-	if c.nth.Add(-1) == 0 {
+	if _, timers := key.(*int); !timers && c.nth.Add(-1) == 0 { // Package context asks too, from other goroutines.
 		c.do()
 	}
 	return c.Context.Value(key)
