@@ -149,7 +149,7 @@ func (m *machine) doomed() bool {
 	}
 	return m.w.now <= m.lateCallLands || slices.ContainsFunc(requests, func(r notary.Request) bool {
 		answer, _, _ := m.keeper(r.Binding).Decide(m.identity, r)
-		return answer.Verdict == notary.Stale || answer.Verdict == notary.Unknown && m.forgot(m.core.Disk().Key)
+		return answer.Verdict == notary.Stale || answer.Verdict == notary.Unknown && (m.keeper(r.Binding).misplaced || m.forgot(m.core.Disk().Key))
 	})
 }
 
