@@ -61,7 +61,10 @@ func (n *node) open(ctx context.Context) (err error) {
 		}
 		n.timed.Voter, serving.Voter = n.voter, &n.timed
 	}
-	seeds := slices.Concat(s.Peers, n.Keeper.VotersAfter(uint64(n.replica.Trust().History().Membership().Epoch)))
+	seeds := s.Peers
+	if !n.isVoter() { // A voter is found by its peers.
+		seeds = slices.Concat(seeds, n.Keeper.VotersAfter(uint64(n.replica.Trust().History().Membership().Epoch)))
+	}
 	n.feed = learner.New(learner.Config{
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: seeds, Thin: s.Thin,
 		Voter: n.voter, Keys: enrolment.ReportKeys{Credentials: n.Credentials, Facts: n.replica.Facts}, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,

@@ -72,14 +72,12 @@ func (j *judge) verifyOwn(certificate *x509.Certificate) (Identity, error) {
 	return IdentityOf(certificate)
 }
 
-// verifyAtStart also takes a user's certificate from a retired root, where the voters issue. They renew it
+// verifyAtStart also takes a certificate from a retired root, where the voters issue. They renew it
 // if the log lists its key, as it does when an earlier process had a renewal and could not write it.
 func (j *judge) verifyAtStart(certificate *x509.Certificate) (Identity, error) {
 	id, err := j.verifyOwn(certificate)
 	if errors.Is(err, ErrUnknownHere) && j.Retired(certificate) && len(j.Issuers) > 0 {
-		if user, _ := IdentityOf(certificate); !user.Roles.Has(Server) {
-			return user, nil
-		}
+		return IdentityOf(certificate)
 	}
 	return id, err
 }

@@ -1,10 +1,14 @@
 package enrolment_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 func TestARevocationIsNotDoneWhileOnlyTwoVotersHoldIt(t *testing.T) {
@@ -29,5 +33,19 @@ func TestARotationWaitsForANodeThatCannotWriteItsRenewal(t *testing.T) {
 	c.AwaitFailure(exitFailed, []string{"credentials", "rotate-ca", "finish", "--force", "--dir", c.bank, "--timeout", "8s"}, "would not start again: a;")
 	a.Kill()
 	a.Start()
+	a.AwaitReady()
+}
+
+func TestANodeThatCannotWriteItsRenewalStartsAfterARotationThatItMissed(t *testing.T) {
+	c := start(t)
+	a := c.Voters[0]
+	c.freeze(a.Dir, config.CredentialFile)
+	c.atBank("rotate-ca", "begin")
+	c.AwaitAlarm("a", "credential_unusable")
+	a.Kill()
+	c.atBank("rotate-ca", "finish", "--force")
+	testkit.Must(t, os.WriteFile(filepath.Join(a.Dir, pki.CAFile), logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+	a.Start()
+	defer a.Kill() // An orderly stop would report the file.
 	a.AwaitReady()
 }

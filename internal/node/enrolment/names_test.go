@@ -54,3 +54,9 @@ func TestACertificateAlsoNamesABalancerThroughItsRenewals(t *testing.T) {
 	testkit.Must(t, certificateIn(issued).VerifyHostname("second.test"))
 	c.failsAtBank(exitFailed, "renew issued --also-named balancer.test:7400", "with no port")
 }
+
+func TestANewClusterTakesAnOwnerAfterItsNameWithAPlus(t *testing.T) {
+	c := startWith(t, testcluster.Options{Clients: []string{"al+tills", "al"}})
+	c.MustRun("--connection", c.UserDir("al+tills"), "open", "100")
+	c.MustRun("--connection", c.UserDir("al"), "mandate", "100", "clinic", "5")
+}

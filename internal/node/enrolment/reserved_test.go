@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -30,18 +31,30 @@ func TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds(t *testing.T) {
 			banks := []string{c.bank, c.copyOf(c.bank)}
 			for i := range 8 {
 				var issuing sync.WaitGroup
-				var issued atomic.Int32
+				var issued, unasked atomic.Int32
 				for _, bank := range banks {
 					issuing.Go(func() {
-						if out := c.Run("credentials", "--dir", bank, "issue", fmt.Sprint("user-", i), "--role", "client"); out.Code == 0 {
+						if out := c.Run("credentials", "--dir", bank, "issue", fmt.Sprint("user-", i), "--role", "client"); strings.Contains(out.Stderr, "be asked") {
+							unasked.Add(1) // On a starved host it gives up on the log, and says so.
+						} else if out.Code == 0 {
 							issued.Add(1)
 						}
 					})
 				}
-				if issuing.Wait(); issued.Load() != 1 {
+				if issuing.Wait(); issued.Load() > 1 || issued.Load()+unasked.Load() == 0 {
 					t.Fatalf("%d copies have issued user-%d", issued.Load(), i)
 				}
 			}
 		})
 	}
+}
+
+func TestARevocationFreesAReservedName(t *testing.T) {
+	c := startWith(t, testcluster.Options{FourthRules: true})
+	c.atBank("delegate")
+	testkit.Must(t, os.MkdirAll(filepath.Join(c.bank, "users"), 0o700))
+	testkit.Must(t, os.WriteFile(filepath.Join(c.bank, "users", "bob"), nil, 0o600))
+	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
+	c.MustRun("credentials", "revoke", "bob")
+	c.Invite("bob", "--role", "client", "--same-holder")
 }

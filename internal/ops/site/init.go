@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tally/internal/base/jsonfile"
@@ -123,6 +124,8 @@ func (p Plan) holders() ([]Holder, error) {
 	if verify.Owner(p.Issuer) != p.Issuer {
 		return nil, fmt.Errorf("the issuer is an owner, such as %.64q, and not one of its credentials", verify.Owner(p.Issuer))
 	}
+	// A name with a label marks its owner's as used, so it comes after that.
+	slices.SortStableFunc(holders, func(a, b Holder) int { return strings.Count(a.Name, "+") - strings.Count(b.Name, "+") })
 	taken := map[string]bool{}
 	for _, holder := range holders {
 		if err := holder.check(); err != nil {
