@@ -36,13 +36,34 @@ func TestTwoClocksThatLeapDoNotMoveLogTime(t *testing.T) {
 	hosts[0].AwaitCleared("clock_stepped")
 }
 
+func TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime(t *testing.T) {
+	c, hosts := hostTwoVoters(t)
+	for _, h := range hosts {
+		h.stop()
+		h.ahead.Store(int64(time.Hour))
+		h.start()
+		h.awaitReady()
+	}
+	saved := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
+	if ahead := time.Until(time.UnixMilli(saved.Certificate.Time)); ahead > time.Minute {
+		t.Fatalf("log time is %v ahead", ahead)
+	}
+	hosts[1].AwaitOwnAlarm("clock_stepped")
+}
+
 func TestLogTimeInTheFutureRaisesAnAlarmUntilItComes(t *testing.T) {
 	c, hosts := hostTwoVoters(t)
-	startAt := func(ahead time.Duration) { // A clock that is wrong at a start is believed.
+	startAt := func(ahead time.Duration) { // Two clocks that are wrong at a start are believed, unless the third has run on.
+		c.Voters[2].Stop()
 		for _, h := range hosts {
 			h.stop()
+		}
+		c.Voters[2].Start()
+		for _, h := range hosts {
 			h.ahead.Store(int64(ahead))
 			h.start()
+		}
+		for _, h := range hosts {
 			h.awaitReady()
 		}
 	}
