@@ -214,7 +214,12 @@ func (b *book) bookRunLine(x *batch, c Command) Result {
 	if r.u32(batchBookedAt) == math.MaxUint32 || !b.roomForLines(x.owner, x, max(1, countPayments(plain))) {
 		return Result{Code: Full}
 	}
-	result := b.dispatch(x.owner.text, c)
+	var result Result
+	if referenced, is := c.(Referenced); is {
+		result = b.once(x.owner.text, referenced, true)
+	} else {
+		result = b.carryOut(x.owner.text, c)
+	}
 	if !result.Code.Booked() {
 		return result
 	}

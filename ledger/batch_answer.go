@@ -105,6 +105,22 @@ func (b *book) answerNewestBatches(owner string) []byte {
 	return b.answerBatches(n.batches[max(0, len(n.batches)-MaxOpenBatches):])
 }
 
+func (b *book) answerEditedBatches(owner string, after uint64) []byte {
+	var edited []*batch
+	if n := b.namesByText[owner]; n != nil && b.partlyNoted.Len() > 0 {
+		upgraded := row(b.partlyNoted.Read(0)).u64(0)
+		first := sort.Search(len(n.batches), func(i int) bool { return b.batchRow(n.batches[i]).u64(batchBeganAt) > after })
+		for _, x := range n.batches[first:] {
+			if r := b.batchRow(x); r.u64(batchBeganAt) > upgraded || len(edited) == MaxOpenBatches {
+				break
+			} else if r.u32(batchBookedAt) > r.u32(batchDoneAt)-r.u32(batchRefusedAt) {
+				edited = append(edited, x)
+			}
+		}
+	}
+	return b.answerBatches(edited)
+}
+
 func (b *book) answerBatches(batches []*batch) []byte {
 	var w wire.Writer
 	w.U32(uint32(len(batches)))

@@ -128,6 +128,14 @@ func OpenBatchesQuery(after uint64) []byte {
 // NewestBatchesQuery asks for the caller's last [MaxOpenBatches] batches, open or not, oldest first. It needs version 5.
 func NewestBatchesQuery() []byte { return newQuery(queryNewestBatches) }
 
+// EditedBatchesQuery is like an [OpenBatchesQuery], for the batches that began under version 4 and booked lines before their newest run.
+// Those may have had files that the ledger does not know. It needs version 5.
+func EditedBatchesQuery(after uint64) []byte {
+	w := newQuery(queryEditedBatches)
+	w.U64(after)
+	return w
+}
+
 // PastRunsQuery asks for the runs of one of the caller's batches that booked lines and have ended, up to the last [MaxBookedLines].
 // It leaves out [BatchState.Run]. The answer has 8 bytes for each, which [ParseLines] reads. It needs version 5.
 func PastRunsQuery(batch string) []byte {
@@ -136,7 +144,7 @@ func PastRunsQuery(batch string) []byte {
 	return w
 }
 
-// ParseOpenBatches decodes the answer to an OpenBatchesQuery or a NewestBatchesQuery.
+// ParseOpenBatches decodes the answer to an OpenBatchesQuery, an EditedBatchesQuery or a NewestBatchesQuery.
 func ParseOpenBatches(answer []byte) ([]OpenBatch, error) {
 	r := wire.NewReader(answer)
 	batches := make([]OpenBatch, r.Count(4+8+4))

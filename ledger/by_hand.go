@@ -3,8 +3,8 @@ package ledger
 import "sync"
 
 // byHandIndex finds the newest payment by hand with a key. Every plain transfer is such a payment, and an index would cost
-// each several misses in the processor's cache. So noting one only appends a row, and an owner's rows are entered when
-// one of its lines is compared with them. How far that has got is no part of the state.
+// each several misses in the processor's cache. So noting one only appends a row, and rows are entered when their block
+// is full, or a line is compared with them. How far that has got is no part of the state.
 type byHandIndex struct {
 	mu    sync.Mutex // Queries enter rows too, from many goroutines.
 	slots keyIndex
@@ -19,8 +19,8 @@ func (b *book) noteByHand(submitter string, payments []Transfer, referenced bool
 	for i := range payments {
 		at, r := b.addPayment(n, &n.byHand)
 		r.setU64(0, b.hasher.key(n, &payments[i]).with(referenced))
-		if n.entered > 0 && at%blockRows == blockRows-1 {
-			b.enterByHand(n) // It sends batches, and commands should wait for a long backlog only before its first.
+		if at%blockRows == blockRows-1 {
+			b.enterByHand(n)
 		}
 	}
 }

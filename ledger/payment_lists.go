@@ -229,6 +229,7 @@ func (b *book) indexPayments() error {
 	}
 	for _, n := range b.namesBySlot {
 		sortBlocks(&n.byHand)
+		b.enterByHand(n)
 		b.join(n, poolByHand, &n.byHand)
 	}
 	closed := func(x *batch) uint64 { return b.batchRow(x).u64(batchClosedAt) }

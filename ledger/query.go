@@ -32,6 +32,8 @@ const (
 	queryStanding
 	queryNewestBatches
 	queryPastRuns
+	queryEditedBatches
+	queryDatedRoom
 )
 
 func newQuery(kind uint16) wire.Writer {
@@ -109,7 +111,7 @@ func (l Location) encode() []byte {
 
 // Answers are the answers of fixed size.
 type Answers interface {
-	ReferenceState | HoldState | MandateState | FileProgress | BatchState | BatchStanding | HoldPlaces | Place | Cut | bool
+	ReferenceState | HoldState | MandateState | FileProgress | BatchState | BatchStanding | HoldPlaces | Place | Cut | DatedRoom | bool
 }
 
 // ParseAnswer decodes one of them.
@@ -216,3 +218,14 @@ type Cut struct {
 
 // CutQuery asks whether the bound on references is cutting a window short. If not, the answer is "not found".
 func CutQuery() []byte { return newQuery(queryCut) }
+
+// DatedRoom answers a DatedRoomQuery. It is of the owner that is nearest to its share of the bound "dated".
+type DatedRoom struct {
+	// Used is about how many dated references it has booked, and Left how many more it may.
+	Used, Left uint64
+	Bound      uint64
+	Name       [MaxName]byte // padded with zeros
+}
+
+// DatedRoomQuery needs version 5 and the reader role. If the bound is lifted, the answer is "not found".
+func DatedRoomQuery() []byte { return newQuery(queryDatedRoom) }

@@ -11,8 +11,6 @@ const (
 	refusalOwnerAt  = 12
 	refusalBeforeAt = 16 // the time before which ids are displaced
 
-	refusalFloorWidth = 16 // in the owner's slot
-
 	maxRefusals = 1 << 17 // of one owner
 )
 
@@ -21,19 +19,12 @@ func (b *book) findRefusal(key Digest) (slot, bool) {
 	return b.refusalSlots.find(key)
 }
 
-func (b *book) refusalFloor(n *name) int64 {
-	if n == nil || n.at >= b.refusalFloors.Len() {
-		return 0
-	}
-	return row(b.refusalFloors.Read(n.at)).i64(0)
-}
-
 // refusedSince says that a reference was, or may have been, refused since this entry's id was made.
 func (b *book) refusedSince(submitter string, key Digest) bool {
 	if at, refused := b.findRefusal(key); refused && b.step.IDTime < row(b.refusals.Read(at)).i64(refusalBeforeAt) {
 		return true
 	}
-	return b.refusalFloors.Len() > 0 && b.step.IDTime < b.refusalFloor(b.namesByText[submitter])
+	return b.step.IDTime < b.lossesOf(submitter).i64(lossRefusalsAt)
 }
 
 // keepRefusal follows the refusal of a command under a reference.
@@ -54,11 +45,8 @@ func (b *book) keepRefusal(submitter string, key Digest) {
 	b.indexRefusal(n, at, r)
 	for range 2 {
 		if oldest, any := n.refusals.Min(); any && (n.refusals.Len() > maxRefusals || oldest.time < b.step.Time-day.Milliseconds()) {
-			for b.refusalFloors.Len() <= n.at {
-				b.refusalFloors.Append()
-			}
-			floor := max(b.refusalFloor(n), b.dropRefusal(n, slot(oldest.of)))
-			row(b.refusalFloors.Write(n.at)).setI64(0, floor)
+			floor := max(b.lossesOf(submitter).i64(lossRefusalsAt), b.dropRefusal(n, slot(oldest.of)))
+			b.writeLosses(n).setI64(lossRefusalsAt, floor)
 		}
 	}
 }

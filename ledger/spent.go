@@ -1,9 +1,15 @@
 package ledger
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tally/machine"
+)
 
 // From version 5 on a reference that is forgotten is spent: the start of its key stays for good, so that no other date books it again.
-// Room for that is taken when it is booked, under the bound dated. An operator that sets this to zero has none kept, and then only a floor tells.
+// Room for that is taken when it is booked, under the bound dated. An operator that sets this to zero has none kept: see loseKeys.
 const (
 	spentWidth   = 16
 	spentKeySize = 12
@@ -23,15 +29,53 @@ func (b *book) roomForDated(submitter string, date int64) bool {
 		if b.hasRoom(n.queues[b.queueFor(date)]) {
 			return true
 		}
-		own = n.blockCount() + n.spent/blockRows
+		own = n.everDated()
 	}
-	return b.mayKeep(boundDated, own, b.datedBlocks()+int(b.spent.Len())/blockRows, 1)
+	return b.mayKeep(boundDated, own, b.everDated(), 1)
+}
+
+// everDated counts the blocks of dated references, remembered or spent.
+func (n *name) everDated() int { return n.blockCount() + n.spent/blockRows }
+func (b *book) everDated() int { return b.datedBlocks() + int(b.spent.Len())/blockRows }
+
+func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
+	switch {
+	case !caller.ReadsAll:
+		return nil, fmt.Errorf("%w: it takes the reader role", machine.ErrDenied)
+	case b.bounds[boundDated] == 0 || len(b.namesBySlot) == 0:
+		return nil, fmt.Errorf("%w: no bound counts any dated reference", machine.ErrNotFound)
+	}
+	n := slices.MaxFunc(b.namesBySlot, func(x, y *name) int { return x.everDated() - y.everDated() })
+	left := max(0, b.blocksUnder(boundDated)-n.everDated()-b.everDated()) / 2
+	room := DatedRoom{Used: uint64(n.everDated()) * blockRows, Left: uint64(left) * blockRows, Bound: b.bounds[boundDated]}
+	copy(room.Name[:], n.text)
+	return fixed(room)
+}
+
+// loseKeys records that references which were booked up to an entry are forgotten, and not spent. Only its date then tells a new one from those.
+// So one with no date is refused, unless it is a line of a run: a sender must have looked in the histories up to that entry.
+func (b *book) loseKeys(n *name, entry uint64) {
+	b.writeLosses(n)[lossKeysAt] = 1
+	forgotten := max(b.forgotten(n), entry)
+	b.writePayer(n).setU64(payerForgottenAt, forgotten)
+}
+
+// beginSpending is part of the switch to version 5.
+func (b *book) beginSpending() {
+	for _, n := range b.namesBySlot {
+		if row(b.names.Read(n.at)).i64(nameFloorAt) != 0 {
+			b.loseKeys(n, b.step.Index)
+		}
+	}
 }
 
 // spendReference comes before a reference's row is erased.
 func (b *book) spendReference(n *name, at slot) {
 	key := Digest(b.references.Read(at))
-	if b.version < 5 || key == (Digest{}) || b.bounds[boundDated] == 0 {
+	if b.version < 5 || key == (Digest{}) {
+		return
+	} else if b.bounds[boundDated] == 0 {
+		b.loseKeys(n, row(b.references.Read(at)).u64(referenceEntryAt))
 		return
 	}
 	kept, r := b.spent.Append()

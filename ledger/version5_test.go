@@ -153,3 +153,19 @@ func TestASenderOfTheFifthReleaseWaivesNothingAfterTheSwitch(t *testing.T) {
 	b.want(ledger.Denied, "ann", again)
 	b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "other", Run: 4, File: ledger.Digest{2}, Lines: 1})
 }
+
+func TestAReferenceThatWasForgottenWithoutItsHashIsNotBookedWithoutADate(t *testing.T) {
+	t.Parallel()
+	for version, bounds := range map[uint64]map[string]uint64{3: nil, 4: nil, 5: {"dated": 0}} {
+		b := newBankOf(t, version, bounds)
+		b.want(ledger.OK, "ann", ref("R", pay(10, 20, 5)))
+		booked := b.step.Index
+		b.pass(ledger.Remembered + time.Hour)
+		b.upgrade()
+		b = b.restored()
+		b.want(ledger.TooOld, "ann", dated("R", time.Time{}, pay(10, 20, 5)))
+		b.want(ledger.TooOld, "ann", ledger.BeginRun{Batch: "may", Run: 1, Lines: 1, Compared: booked})
+		b.want(ledger.OK, "ann", dated("S", time.UnixMilli(b.step.Time), pay(10, 20, 5)))
+		b.want(ledger.OK, "bob", dated("R", time.Time{}, pay(20, 10, 5)))
+	}
+}

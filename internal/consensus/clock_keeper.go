@@ -7,7 +7,7 @@ import "time"
 const (
 	maxOverKeeper = maxStepAhead + maxStepBack
 	// keeperWait is how long two voters that have just met wait to hear of a keeper, before they let log time leap.
-	keeperWait = time.Second
+	keeperWait = 3 * time.Second
 	// keepsMark is added to a keeper's round trip to itself, which no release reads.
 	keepsMark = time.Nanosecond
 )

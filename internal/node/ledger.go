@@ -12,12 +12,31 @@ import (
 // cutMemory is how long the alarm outlasts the last cut, if the bound stays as it is.
 const cutMemory = 24 * time.Hour
 
-// checkReferences raises an alarm while the ledger's bound makes it forget references before their time.
 func (n *node) checkReferences() {
-	const code = "references_cut_short"
-	if n.replica.Trust().History().Genesis().Machine != ledger.Name {
+	if n.replica.Trust().History().Genesis().Machine == ledger.Name {
+		n.checkCut()
+		n.checkDatedRoom()
+	}
+}
+
+// checkDatedRoom raises an alarm once an owner has used three quarters of its room for dated references.
+func (n *node) checkDatedRoom() {
+	const code = "references_nearly_full"
+	answer, _, err := n.replica.Query(machine.Caller{ReadsAll: true}, ledger.DatedRoomQuery())
+	room, parseErr := ledger.ParseAnswer[ledger.DatedRoom](answer)
+	if err != nil || parseErr != nil || 3*room.Left > room.Used {
+		n.alarms.Clear(code)
 		return
 	}
+	n.alarms.Raise(code,
+		fmt.Sprintf("%s has booked about %d dated references, and under the bound of %d is refused as full after about %d more",
+			bytes.TrimRight(room.Name[:], "\x00"), room.Used, room.Bound, room.Left),
+		"If every node has 30 bytes to spare for each further reference, raise the bound with tally bounds dated=N.")
+}
+
+// checkCut raises an alarm while the ledger's bound makes it forget references before their time.
+func (n *node) checkCut() {
+	const code = "references_cut_short"
 	answer, view, err := n.replica.Query(machine.Caller{ReadsAll: true}, ledger.CutQuery())
 	cut, parseErr := ledger.ParseAnswer[ledger.Cut](answer)
 	if err != nil || parseErr != nil || view.Time-cut.At > cutMemory.Milliseconds() {

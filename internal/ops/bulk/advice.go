@@ -53,7 +53,7 @@ func (j *Job) batchAt(ctx context.Context, c *comparison, entry uint64) (name st
 	if c.before.marked {
 		batches, _ := j.listBatches(ctx, ledger.NewestBatchesQuery())
 		for _, b := range batches {
-			if b.Began <= entry {
+			if b.Began <= entry && !strings.HasSuffix(b.Name, reminderEnd) {
 				name = b.Name
 			}
 		}

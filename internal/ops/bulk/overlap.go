@@ -22,6 +22,7 @@ type comparison struct {
 	excused       uint64 // the index that waives those of them which equal a line
 	hiddenUntil   uint64 // the index below which an entry that was excused may hide another
 	earlier       trace
+	unlisted      ledger.OpenBatch // the newest batch that may have sent this file under version 4, and whose lines are forgotten
 }
 
 func (c *comparison) stops(entry uint64) bool { return entry != 0 && entry >= c.below }
@@ -83,6 +84,9 @@ func (j *Job) findAll(ctx context.Context, c *comparison, left []uint32) ([]uint
 		return nil, fmt.Errorf("compare %s with other payments: %w", j.File.Name, err)
 	}
 	j.excuseSpellings(ctx, c, left, entries)
+	if err := j.findSettings(ctx, c, left, entries); err != nil {
+		return nil, fmt.Errorf("compare %s with earlier batches: %w", j.File.Name, err)
+	}
 	if c.after, err = j.look(ctx); err != nil {
 		return nil, err
 	} else if c.after.marked != c.before.marked {
@@ -114,6 +118,10 @@ func (j *Job) judge(ctx context.Context, c *comparison, newest uint64) error {
 	}
 	if twin := c.before.Twin; c.stops(twin) {
 		newest, reasons = max(newest, twin), append(reasons, fmt.Sprintf("The same file was sent under another name, from entry %d on.", twin))
+	}
+	if c.unlisted.Began != 0 {
+		newest, reasons = max(newest, c.unlisted.Began), append(reasons, fmt.Sprintf("The batch %s may have sent this file before the upgrade, and its lines are forgotten: "+
+			"check that the file's mandates, limits, freezes and ranges are meant to be set now.", c.unlisted.Name))
 	}
 	if len(j.summary.Uncompared) > 0 {
 		reasons = append(reasons, j.describeUncompared(c))

@@ -49,6 +49,9 @@ func (j *Job) halt(ctx context.Context, state standing) error {
 	if moves, err := j.moves(ctx, state); err != nil || !moves {
 		return err
 	}
+	if err := j.remind(ctx, state); err != nil {
+		return err
+	}
 	if err := j.endRun(ctx, state, ledger.CloseBatch{Batch: j.Batch}); err != nil {
 		return err
 	}

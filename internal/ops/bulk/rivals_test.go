@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
 )
 
@@ -100,4 +102,41 @@ func (w *world) refuseAndFinish() {
 	}
 	w.want(w.job("may", "1,3,5 "+long), "ok, 101 booked")
 	w.wantPaid(2, 100)
+}
+
+// killedAtClose sends nothing after it has closed the batch.
+type killedAtClose struct {
+	*world
+	kill   context.CancelFunc
+	closed bool
+}
+
+func (k *killedAtClose) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
+	if k.closed {
+		k.kill()
+		return context.Canceled
+	}
+	k.closed = bytes.Equal(c.Data, ledger.CloseBatch{Batch: "may"}.Encode())
+	return k.world.SubmitAsync(ctx, c, done)
+}
+
+func TestASenderThatIsKilledAsItTakesOverLeavesTheBatchOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 4)
+		first := through(paced{w}, w.job("may", "1,3,5 "+long))
+		go func() { _, _ = first.Run(t.Context()) }() // It is taken over.
+		time.Sleep(10*time.Second + time.Millisecond)
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		_, ended := through(&killedAtClose{world: w, kill: kill}, w.job("may", "1,3,6 "+long)).Run(ctx)
+		time.Sleep(time.Hour)
+		open := logtest.Must(w.job("may", long).listBatches(t.Context(), ledger.OpenBatchesQuery(0)))
+		if paid := len(w.paid[2]); len(open) == 0 && paid < 100 {
+			t.Errorf("%d of 100 lines are paid, and no batch is listed after a sender ended with %v", paid, ended)
+		}
+		w.want(w.job("may", "1,3,5 "+long), "ok, 101 booked")
+		if open := logtest.Must(w.job("may", long).listBatches(t.Context(), ledger.OpenBatchesQuery(0))); len(open) > 0 {
+			t.Errorf("once it is finished, %v are listed", open)
+		}
+	})
 }

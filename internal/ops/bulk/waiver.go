@@ -50,17 +50,21 @@ func findLine(booked []ledger.BookedLine, entry uint64) (int, bool) {
 	return slices.BinarySearchFunc(booked, entry, func(line ledger.BookedLine, entry uint64) int { return cmp.Compare(line.Entry, entry) })
 }
 
-// readRepeatedRuns gives the runs by which the repeated batch's forgotten lines are known. Version 4 keeps only the last.
+// readRepeatedRuns gives the runs by which the repeated batch's forgotten lines are known. Version 4 keeps only the last, and the first is in the log.
 func (j *Job) readRepeatedRuns(ctx context.Context, c *comparison) ([]uint64, error) {
-	if !c.after.marked || c.repeated.Unlisted == 0 {
-		return []uint64{c.repeated.Run}, nil
+	if c.repeated.Unlisted == 0 {
+		return nil, nil
+	}
+	first, _ := j.commandAt(ctx, c.repeated.Began).(ledger.BeginRun)
+	if !c.after.marked {
+		return []uint64{first.Run, c.repeated.Run}, nil
 	}
 	answer, err := j.ask(ctx, ledger.PastRunsQuery(j.Repeats))
 	if err != nil {
 		return nil, err
 	}
 	runs, err := ledger.ParseLines(answer, len(answer)/8)
-	return append(runs, c.repeated.Run), err
+	return append(runs, first.Run, c.repeated.Run), err
 }
 
 // excuseRepeats replaces each entry that is a line of the repeated batch by the newest equal payment that it hides, or zero.

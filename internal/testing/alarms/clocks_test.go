@@ -44,39 +44,50 @@ func TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime(t *testing.T) {
 		h.start()
 		h.awaitReady()
 	}
-	saved := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
-	if ahead := time.Until(time.UnixMilli(saved.Certificate.Time)); ahead > time.Minute {
-		t.Fatalf("log time is %v ahead", ahead)
-	}
-	hosts[1].AwaitOwnAlarm("clock_stepped")
+	wantLogTimeKept(t, c, hosts[1])
 }
 
 func TestLogTimeInTheFutureRaisesAnAlarmUntilItComes(t *testing.T) {
 	c, hosts := hostTwoVoters(t)
-	startAt := func(ahead time.Duration) { // Two clocks that are wrong at a start are believed, unless the third has run on.
-		c.Voters[2].Stop()
-		for _, h := range hosts {
-			h.stop()
-		}
-		c.Voters[2].Start()
-		for _, h := range hosts {
-			h.ahead.Store(int64(ahead))
-			h.start()
-		}
-		for _, h := range hosts {
-			h.awaitReady()
-		}
-	}
-	startAt(time.Hour)
+	c.Voters[2].Stop() // With no clock that has run on, a leap looks like an outage.
+	startAhead(hosts, time.Hour)
+	c.Voters[2].Start()
 	c.Await(func() error {
 		if logged := time.UnixMilli(c.Voters[2].Status().GetLogTimeMs()); time.Until(logged) < time.Minute {
 			return fmt.Errorf("log time is still %v", logged)
 		}
 		return nil
 	})
-	startAt(0)
+	startAhead(hosts, 0)
 	c.Voters[2].AwaitOwnAlarm("log_time_ahead")
 	logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
-	startAt(time.Hour)
+	startAhead(hosts, time.Hour)
 	c.Voters[2].AwaitCleared("log_time_ahead")
+}
+
+func startAhead(hosts [2]*host, ahead time.Duration) {
+	for _, h := range hosts {
+		h.stop()
+		h.ahead.Store(int64(ahead))
+	}
+	for _, h := range hosts {
+		h.start()
+	}
+	for _, h := range hosts {
+		h.awaitReady()
+	}
+}
+
+func TestTwoVotersThatStartTogetherWithWrongClocksDoNotMoveLogTime(t *testing.T) {
+	c, hosts := hostTwoVoters(t)
+	startAhead(hosts, time.Hour)
+	wantLogTimeKept(t, c, hosts[1])
+}
+
+func wantLogTimeKept(t *testing.T, c *testcluster.Cluster, wrong *host) {
+	saved := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
+	if ahead := time.Until(time.UnixMilli(saved.Certificate.Time)); ahead > time.Minute {
+		t.Fatalf("log time is %v ahead", ahead)
+	}
+	wrong.AwaitOwnAlarm("clock_stepped")
 }

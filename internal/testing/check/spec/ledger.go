@@ -180,6 +180,9 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 		if before < 4 && l.version >= 4 && len(l.accounts) > 0 {
 			l.notesBegan = e.Index
 		}
+		if before < 5 && l.version >= 5 {
+			l.beginSpending()
+		}
 		if timed {
 			l.expire()
 			l.forgetExcess()

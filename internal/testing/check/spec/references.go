@@ -17,6 +17,7 @@ type namespace struct {
 	bookings map[string]past[*Booking]
 	blocks   [2][][]*Booking // the second are those that were dated ahead
 	floor    past[int64]
+	unspent  bool                  // it has forgotten texts that are not spent. No schedule lifts the bound on those.
 	refused  map[string]int64      // the time before which ids are displaced. No schedule has so many that one is dropped.
 	spent    map[string]past[bool] // No schedule reaches the bound on these.
 }
@@ -89,7 +90,8 @@ func (l *Ledger) once(c Command) Code {
 		return referenceReused
 	case c.Under.Date > l.time+dayMs:
 		return invalid
-	case forgotten, l.Spent(l.submitter, c.Under.Text, latest):
+	case forgotten, l.Spent(l.submitter, c.Under.Text, latest),
+		c.Under.Date == NoDate && c.Turn == nil && l.names[l.submitter] != nil && l.names[l.submitter].unspent:
 		return tooOld
 	case l.names[l.submitter] != nil && l.idTime < l.names[l.submitter].refused[c.Under.Text]:
 		return displaced
@@ -151,5 +153,14 @@ func (l *Ledger) forget(n *namespace) {
 func (l *Ledger) forgetExcess() {
 	for forgotten := 0; forgotten < 64 && l.count > l.blocksUnder("references"); forgotten++ {
 		l.forget(l.largest())
+	}
+}
+
+func (l *Ledger) beginSpending() {
+	for name, n := range l.names {
+		if n.unspent = n.floor.at(latest) != 0; n.unspent {
+			l.submitter = name
+			l.payer().forgotten = l.index
+		}
 	}
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`--repeats` names a batch that took two runs before an upgrade, and whose list of lines the ledger has forgotten. CONTROL=1 keeps the default bounds."""
+"""`--repeats` names a batch that took three runs before an upgrade, and whose list of lines the ledger has forgotten. CONTROL=1 keeps the default bounds."""
 from banklib import *
 
 
@@ -11,6 +11,7 @@ def scenario():
     rows = ["from,to,amount", "100,101,3000"]
     must(c.alice("bulk", csv("pay.csv", *rows), "--batch", "january"))
     must(c.alice("bulk", csv("pay.csv", *rows, "100,102,1100"), "--batch", "january"))
+    must(c.alice("bulk", csv("pay.csv", *rows, "100,102,1100", "100,102,1200"), "--batch", "january"))
     for to in 103, 104:
         must(c.alice("bulk", csv("other.csv", rows[0], *["100,%d,%d" % (to, n) for n in range(1, 600)]), "--batch", "other-%d" % to))
     c.upgrade()
