@@ -17,6 +17,7 @@ type keeping struct {
 	matched int64 // this voter's clock, when it last showed a new tail's time; zero if it never has
 	time    int64 // that of a keeper which the other clocks have left, or zero
 	seat    int   // that keeper's
+	met     bool  // a peer is heard, since metAt
 	metAt   time.Duration
 }
 
@@ -39,19 +40,25 @@ func (c *Core) isKeeper(seat int) bool {
 	return c.peers[seat].status.RoundTrips[seat]%far == keepsMark
 }
 
+// isLeft says that a clock is far behind the median, and not behind log time.
+func (c *Core) isLeft(wall, median int64) bool {
+	return median > wall+maxOverKeeper && wall >= c.base.tail.Time-maxStepBack
+}
+
 // followKeeper notes the clock of a keeper that the others are far ahead of. That runs on while the keeper is unheard or starts again.
 func (c *Core) followKeeper() {
 	k, median, uptime := &c.clocks.keeping, c.medianTime(), c.now.uptime()
-	if median == 0 {
+	if !k.met {
 		k.metAt = c.now.Mono
+	}
+	if k.met = median != 0; !k.met {
 		return
 	}
-	isLeft := func(wall int64) bool { return median > wall+maxOverKeeper && wall >= c.base.tail.Time-maxStepBack }
-	if wall := c.heardClock(k.seat); !isLeft(k.time+uptime) || wall != 0 && !follows(wall, k.time+uptime) {
+	if wall := c.heardClock(k.seat); wall != 0 && !follows(wall, k.time+uptime) || c.heardClocks()[0] != 0 && !c.isLeft(k.time+uptime, median) {
 		k.time = 0
 	}
 	for seat := range seats {
-		if wall := c.heardClock(seat); wall != 0 && isLeft(wall) && c.isKeeper(seat) {
+		if wall := c.heardClock(seat); wall != 0 && c.isLeft(wall, median) && c.isKeeper(seat) {
 			k.time, k.seat = wall-uptime, seat
 		}
 	}
@@ -66,8 +73,8 @@ func (c *Core) followKeeper() {
 func (c *Core) currentTime() int64 {
 	k, median := &c.clocks.keeping, c.medianTime()
 	switch {
-	case k.time != 0:
-		return min(median, k.time+c.now.uptime())
+	case k.time != 0 && c.isLeft(k.time+c.now.uptime(), median):
+		return k.time + c.now.uptime()
 	case median > c.base.tail.Time+maxOverKeeper && c.since(k.metAt) < keeperWait && c.base.tail.Time != 0 && !c.keepsTime() && c.heardClocks()[0] == 0:
 		return 0
 	}

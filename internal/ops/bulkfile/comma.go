@@ -3,7 +3,6 @@ package bulkfile
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -59,11 +58,8 @@ func (t *table) mayGoOn(r *row, at, next int) bool {
 	case !isText(column):
 		return (isAccount(column) || slices.Contains(amountColumns, column)) && !notDigit(rune(after[0]))
 	}
-	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isProse(next-1, next+1) || endsInSum.MatchString(before+","+after)
+	return !isNumber(after) || isNumber(before[strings.LastIndex(before, " ")+1:]) || r.isProse(next-1, next+1) || !notDigit(rune(before[len(before)-1]))
 }
-
-// endsInSum finds US$1,350 and EUR12,50.
-var endsInSum = regexp.MustCompile(`\D[1-9]\d{0,2},\d{3}(\.\d+)?$|\d,\d\d$`)
 
 func isText(column string) bool {
 	return column == ignored || column == "memo" || strings.HasSuffix(column, "reference")
@@ -92,7 +88,10 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 		}
 	}
 	cells := slices.Concat(r.cells[:at+1], r.cells[end:])
-	if !d.paysOtherwise(r, cells, at, end) || bytes.ContainsRune(r.between(at, end), '"') {
+	if isAccount(column) {
+		cells[at] = strings.ReplaceAll(joined.cell, ",", "")
+	}
+	if !d.paysOtherwise(r, d.withoutFlags(cells, at+1), at, end) || bytes.ContainsRune(r.between(at, end), '"') {
 		return joined, false
 	}
 	cells[at] = joined.cell
@@ -100,6 +99,20 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 	otherAmount, _ := format.amount(d.cell(cells, "amount"))
 	joined.inTotal = amount != otherAmount
 	return joined, true
+}
+
+// withoutFlags leaves only the digits of each amount from a cell on that lacks --decimals or --decimal-mark. Its row may be meant all the same.
+func (t *table) withoutFlags(cells []string, from int) []string {
+	for i := from; i < len(cells); i++ {
+		if !slices.Contains(amountColumns, t.columns[i]) || !isNumber(cells[i]) {
+			continue
+		}
+		if _, err := t.amount(cells[i]); err != nil && (Format{}).readings(withoutCurrency(cells[i])) != nil {
+			cells = slices.Clone(cells)
+			cells[i] = strings.Join(strings.FieldsFunc(cells[i], notDigit), "")
+		}
+	}
+	return cells
 }
 
 // paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
@@ -156,6 +169,9 @@ func (r *row) between(from, to int) []byte {
 	return bytes.Split(r.text, []byte("\n"))[line-1][start-1 : lastStart]
 }
 
+// plainSpaces turns the other spaces that people type beside a comma into the usual one. The last is that of Windows-1252.
+var plainSpaces = strings.NewReplacer("\t", " ", "\u00a0", " ", "\u2009", " ", "\u202f", " ", "\u3000", " ", ",\xa0", ", ")
+
 // isSpaced says that a comma between some cells has a space beside it.
 func (r *row) isSpaced(from, to int) bool {
 	has := func(text []byte) bool {
@@ -166,6 +182,7 @@ func (r *row) isSpaced(from, to int) bool {
 
 // isProse says that a space follows a comma between some cells, in a row that does not have one after every comma.
 func (r *row) isProse(from, to int) bool {
-	spaces := bytes.Count(r.text, []byte(", "))
-	return spaces > 0 && spaces < bytes.Count(bytes.TrimRight(r.text, ", \n"), []byte(",")) && bytes.Contains(r.between(from, to), []byte(", "))
+	text := plainSpaces.Replace(string(r.text))
+	spaces := strings.Count(text, ", ")
+	return spaces > 0 && spaces < strings.Count(strings.TrimRight(text, ", \n"), ",") && strings.Contains(plainSpaces.Replace(string(r.between(from, to))), ", ")
 }

@@ -7,6 +7,10 @@ func TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment(t *testing.T) {
 	format := Format{Ignore: []string{"name", "hours"}}
 	for text, want := range map[string]string{
 		"from,to,amount,reference,memo\n100,101,7000,Rent, February\n":                 "its reference could be",
+		"from,to,amount,reference,memo\n100,101,7000,Rent,\u00a0February\n":            "its reference could be",
+		"from,to,amount,reference,memo\n100,101,7000,Rent,\xa0February\n":              "its reference could be",
+		"from,to,hours,amount,memo\n100,101,USD1,0825,1200\n":                          "could be USD1 or USD1,0825",
+		"from,to,hours,amount,memo\n100,101,EUR1,5,1200\n":                             "could be EUR1 or EUR1,5",
 		hours + "100,101,Smith,1,0825,1200\n":                                          "could be 1 or 1,0825",
 		hours + "100,101,Smith,US$1,350,1200\n":                                        "could be US$1 or US$1,350",
 		"from,to,amount,reference,name,date\n100,101,1,200,INV-17,2027-01-05\n":        "its amount could be",
@@ -41,6 +45,9 @@ func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
 	wantOutcome(t, first+"7000,1000,101,\"500\"\n", Format{}, "1 lines")
 	wantOutcome(t, last+"1000,101,500,7000\n", Format{}, "--total")
 	wantOutcome(t, last+"101,500,2000,4711\n", Format{}, "its from could be 101 or 101,500")
+	for _, row := range []string{"7000,101,500,75.50", `7000,101,500,"1,200"`, "10,500,10,75"} {
+		wantOutcome(t, last+row+"\n", Format{}, "could be")
+	}
 	wantOutcome(t, last+"1,102,7000,417\n", Format{Total: "7000"}, "1 lines")
 	wantOutcome(t, last+"1,102,7000,INV-417\n1000,1002,7000,417\n", Format{}, "2 lines")
 }

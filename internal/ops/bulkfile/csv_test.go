@@ -308,7 +308,7 @@ func TestATotalVouchesOnlyForAmounts(t *testing.T) {
 
 // A batch that an earlier release began with such references must keep them.
 func TestQuotesKeepAReferenceThatLooksChanged(t *testing.T) {
-	wantOutcome(t, "from,to,amount,reference\n100,101,7000,\"417.0\"\n", Format{}, "1 lines")
+	wantOutcome(t, "from,to,amount,reference\n1000,1001,7000,\"417.0\"\n", Format{}, "1 lines")
 	wantOutcome(t, "from,to,amount,reference\n100,101,7000,\"1.23457e+11\"\n", Format{}, "rounded")
 }
 

@@ -79,6 +79,9 @@ func (r *row) countsFor(b *batch) bool { return r != nil && (r.batch != b || r.h
 
 // newestEqual is the entry of the newest payment that is equal to a line of b, or 0. No schedule has lines of an earlier version's files.
 func (l *Ledger) newestEqual(b *batch, line Command) (entry uint64) {
+	if line.Op == OpOpen {
+		return 0
+	}
 	var referenced uint64
 	c := l.asPaid(line)
 	payments := c.payments()
