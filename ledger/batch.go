@@ -97,6 +97,10 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 	n, x := b.namesByText[submitter], b.batchesByName[batchKey{submitter, c.Batch}]
 	r := b.batchRow(x)
 	earlierSender := b.version >= 5 && !c.marked()
+	widens := earlierSender && min(c.Waived, b.step.Index) > r.u64(batchWaivedAt)
+	if earlierSender { // It repeats the batch's waiver unasked, even for another file.
+		c.Waived = 0
+	}
 	c = b.inForce(x, c)
 	twin, gap := b.twin(n, x, c.File), b.gap(n, x, c.Waived, c.Compared)
 	switch running := b.batchesByRun[runKey{submitter, c.Run}]; {
@@ -110,7 +114,7 @@ func (b *book) beginRun(submitter string, c BeginRun) Result {
 		return b.haltRun(x, c)
 	case c.Paid != Digest(r[batchPaidAt:]):
 		return Result{Code: BatchChanged}
-	case earlierSender && b.widensWaiver(x, c): // It may have waived all payments so far, and with them this very file under another name.
+	case widens: // It may have waived all payments so far, and with them this very file under another name.
 		return Result{Code: Denied}
 	case c.Lines > 0 && twin != 0 && twin >= c.Waived:
 		return Result{Code: Overlap, Entry: twin}
@@ -188,6 +192,9 @@ func (b *book) runLine(submitter string, l RunLine) Result {
 		return Result{Code: OutOfTurn, Done: done}
 	}
 	result := b.bookRunLine(x, l.Command)
+	if _, under := Unwrap(l.Command); under.Text != "" && (result.Code == Overlap || result.Code == Full) {
+		b.keepRefusal(submitter, b.referenceKey(submitter, under.Text))
+	}
 	result.Done = l.Turn
 	r = b.batches.Write(x.lines.batch)
 	r.setU32(batchDoneAt, l.Turn)

@@ -39,11 +39,6 @@ func (b *book) inForce(x *batch, c BeginRun) BeginRun {
 	return c
 }
 
-// widensWaiver says that a run waives more than its batch does for that file.
-func (b *book) widensWaiver(x *batch, c BeginRun) bool {
-	return c.Waived > b.inForce(x, BeginRun{File: c.File}).Waived
-}
-
 // overruled says that a batch was stopped, or given another file, after a run was asked for.
 func (b *book) overruled(x *batch, c BeginRun) bool {
 	return !b.runsFile(x, c.File) && c.Asked <= b.marksOf(x).u64(markDecidedAt)

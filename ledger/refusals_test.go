@@ -49,3 +49,11 @@ func TestARefusalThatIsDroppedStillEndsItsEarlierTries(t *testing.T) {
 		b.try(ledger.OK, -1, ref("R", pay(10, 20, 1)))
 	}
 }
+
+func TestALineThatOverlapsEndsTheEarlierTriesOfItsReference(t *testing.T) {
+	t.Parallel()
+	b, bill := newBank(t, nil), ref("R", pay(10, 20, 5))
+	b.try(ledger.OK, 0, pay(10, 20, 5))
+	b.start(ledger.OK, "may", 0, bill).send(ledger.Overlap, bill)
+	b.try(ledger.Displaced, -1, bill)
+}

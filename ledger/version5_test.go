@@ -149,6 +149,12 @@ func TestASenderOfTheFifthReleaseWaivesNothingAfterTheSwitch(t *testing.T) {
 	again.Run++
 	b.want(ledger.OK, "ann", again) // It resumes its batch.
 	b.want(ledger.OK, "ann", ledger.RunLine{Run: again.Run, Turn: 1, Command: pay(10, 20, 5)})
+	edited := again
+	edited.Run, edited.File, edited.Paid = 9, ledger.Digest{9}, ledger.Chain(ledger.Digest{}, ledger.LineName(pay(10, 20, 5)))
+	b.want(ledger.OK, "ann", edited)
+	if state := ask[ledger.BatchState](b, "ann", ledger.BatchQuery("feb", edited.File)); state.Waived != 0 {
+		t.Errorf("the waiver has outlived its file: %+v", state)
+	}
 	again.Batch, again.Run, again.Waived = "febuary", 3, b.step.Index+1
 	b.want(ledger.Denied, "ann", again)
 	b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "other", Run: 4, File: ledger.Digest{2}, Lines: 1})

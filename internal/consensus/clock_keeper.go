@@ -71,6 +71,7 @@ func (c *Core) followKeeper() {
 
 // currentTime is the median, unless a keeper disputes that or may be about to. It is 0 if it is not known.
 func (c *Core) currentTime() int64 {
+	c.followKeeper() // A status may have come since the last flush.
 	k, median := &c.clocks.keeping, c.medianTime()
 	switch {
 	case k.time != 0 && c.isLeft(k.time+c.now.uptime(), median):

@@ -102,7 +102,10 @@ func (l *Ledger) beginRun(name string, run Run) Code {
 		overGap = denied
 	}
 	run.Waived, run.Compared, run.Asked = min(run.Waived, l.index), min(run.Compared, l.index), min(cmp.Or(run.Asked, l.index), l.index)
-	widens := run.Waived > 0 && (run.File != b.File || run.Waived > b.Waived)
+	widens := run.Waived > b.Waived
+	if overGap == denied {
+		run.Waived = 0
+	}
 	if l.version < 5 || run.File == b.File {
 		run.Waived, run.Compared = max(run.Waived, b.Waived), max(run.Compared, b.Compared)
 	}
@@ -184,6 +187,9 @@ func (l *Ledger) runLine(c Command) Code {
 	b.done, l.done = c.Turn.Number, c.Turn.Number
 	paid := l.asPaid(c)
 	code := l.lineInTurn(b, c)
+	if c.Under != nil && (code == overlap || code == full) {
+		l.keepRefusal(c)
+	}
 	if code != OK && code != Duplicate {
 		return code
 	}

@@ -72,11 +72,17 @@ func (l *Ledger) referenced(c Command) Code {
 		return l.execute(c)
 	}
 	code := l.once(c)
-	if l.version >= 5 && !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced}, code) {
+	if !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced}, code) {
+		l.keepRefusal(c)
+	}
+	return code
+}
+
+func (l *Ledger) keepRefusal(c Command) {
+	if l.version >= 5 {
 		refused := l.meet(l.submitter).refused
 		refused[c.Under.Text] = max(refused[c.Under.Text], l.idTime+1, min(l.time, l.idTime+60_000))
 	}
-	return code
 }
 
 func (l *Ledger) once(c Command) Code {
