@@ -1,6 +1,6 @@
 # porters-9: in a successor, the index of a void hold names another hold
 
-Open: no fix is possible that keeps correct programs working.
+Ended for holds from version 4 on, which answer only to their references: `TestAPostOfAVoidHoldPaysNoOtherHold` passes. A hold that a successor placed under an earlier version keeps its index, and this fault, until it ends. The notes below are from before that.
 
 - **Found by** a model tester of the clients and connectors, by reading. It was then shown on real processes.
 - **How it showed.** Hold 86, for account 2, was lost with two voters. The same name placed holds for account 3 in the successor. `tally post 86 7` exited 0 and paid account 3. By its reference the post is `no_hold`.
@@ -13,4 +13,4 @@ Open: no fix is possible that keeps correct programs working.
   So either the caller says more, which a reference already does, or no new hold may get a lost index. But by the same argument nothing shows how many were lost, and a log has no gaps:
   to pass all that two voters could have saved, a successor would have to write 144 million entries for each hour that they may have run, at 40,000 a second.
 - **Meanwhile** `found`, the runbook and the page on successors warn of it. Only the name that placed the new hold can post it, and for no more than it holds.
-- **Test.** `TestAPostOfAVoidHoldPaysNoOtherHold` in `internal/ops/successor` is expected to fail.
+- **Test.** `TestAPostOfAVoidHoldPaysNoOtherHold` in `internal/ops/successor` was expected to fail.
