@@ -21,3 +21,5 @@ A log that was cut short at the border of two records passed for whole in the sa
 **Test.** `TestASurvivorThatMustReplayItsDamageMendsItFromAnother`, `TestFoundDropsNothingUnaskedThatASurvivorHasServed` and `TestFenceMendsAnEntryFromTheArchive` fail without the fixes. `TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp` failed in 14 of 20 runs for the fourth. For the second fix, see `remains_test.go` in `internal/ops/successor`, which also damages one log in 100 places in turn. `TestVotesThatDamageTookWholeAreNotDroppedUnasked` and `TestABatchThatEndsATruncatedLogIsInherited` were seen to fail without the third.
 
 **Cost.** A fence file grows by up to 5.6 MB of ids, and by what was set aside past the log's end. `found` also asks when the damage took nothing of worth, since it cannot tell.
+
+**A fault of the third fix.** It asked for `--give-up` when the damage lay in an old checkpoint's votes, and what was set aside ended whole, exactly where the log does. CI showed that in `TestWhereverRecentDamageLiesNothingIsDroppedUnasked`. `TestDamageToTheVotesOfAnOldCheckpointNeedsNoGiveUp` was seen to fail without the mend.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -87,23 +88,31 @@ func (d *drill) signAlone(count int) (commands []client.Command, last uint64, fi
 		commands = append(commands, client.Command{ID: client.NewID(), Opaque: true, Data: fmt.Append(nil, i)})
 		last = d.submit(commands[i], d.Voters[0]).Index
 	}
-	d.submit(pay(1)) // So it has synced the blocks of all those.
+	d.submit(pay(1), d.Voters[0]) // So it has synced the blocks of all those.
 	d.Voters[0].Kill()
-	file, raw := logFile(d.Voters[0])
+	file, records = recordsOf(d.Voters[0])
+	return commands, last, file, records
+}
+
+func recordsOf(n *testcluster.Node) (file string, records [][]byte) {
+	file, raw := logFile(n)
 	for len(raw) >= recordHeader {
-		size := min(len(raw), recordHeader+int(binary.BigEndian.Uint32(raw[1:])))
+		size := recordHeader + int(binary.BigEndian.Uint32(raw[1:]))
+		if size > len(raw) { // The kill has torn it.
+			break
+		}
 		records, raw = append(records, raw[:size]), raw[size:]
 	}
-	return commands, last, file, records
+	return file, records
 }
 
 func recordOf(records [][]byte, c client.Command) int {
 	return slices.IndexFunc(records, func(r []byte) bool { return bytes.Contains(r, c.ID[:]) })
 }
 
-func isBatch(record []byte) bool {
+func holds[R consensus.Record](record []byte) bool {
 	r, _ := consensus.DecodeRecord(record[recordHeader:])
-	_, is := r.(*consensus.Batch)
+	_, is := r.(R)
 	return is
 }
 
@@ -112,7 +121,7 @@ func TestALogThatIsCutShortBehindOlderDamageIsNotTakenForWhole(t *testing.T) {
 	d := newDrill(t, testcluster.Options{})
 	commands, _, file, records := d.signAlone(8)
 	for _, r := range records[recordOf(records, commands[0]):] {
-		if decoded, _ := consensus.DecodeRecord(r[recordHeader:]); consensus.LastStamp([]consensus.Record{decoded}).Cluster == d.Genesis.ID() {
+		if holds[consensus.Stamp](r) {
 			r[recordHeader+1] ^= 1
 			break
 		}
@@ -127,7 +136,7 @@ func TestABlockIsRebuiltFromItsBatchesAlone(t *testing.T) {
 	d := newDrill(t, testcluster.Options{})
 	commands, last, file, records := d.signAlone(4)
 	for _, r := range records[recordOf(records, commands[1]):recordOf(records, commands[2])] {
-		if !isBatch(r) {
+		if !holds[*consensus.Batch](r) {
 			r[len(r)-1] ^= 1
 		}
 	}
@@ -139,5 +148,37 @@ func TestABlockIsRebuiltFromItsBatchesAlone(t *testing.T) {
 	}
 	if f := d.mustFound(found); f.Certified <= last {
 		t.Errorf("it has %d certified entries, and the batches of all up to entry %d are sound", f.Certified, last)
+	}
+}
+
+// Such damage costs the voter its journal, and none of its log.
+func TestDamageToTheVotesOfAnOldCheckpointNeedsNoGiveUp(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	a := d.Voters[0]
+	a.Stop()
+	_, checkpointed := logFile(a)
+	checkpoint := logtest.Must(os.ReadFile(filepath.Join(a.DataDir, "checkpoint.1")))
+	a.Start()
+	a.AwaitReady()
+	d.Voters[2].Stop()
+	d.submit(pay(1), a) // It must sync again, or that stamp stays in its journal.
+	last := d.submit(pay(1), a).Index
+	a.Stop() // With the old checkpoint, that is a kill at a moment with no open vote.
+	for _, name := range []string{"checkpoint.1", "checkpoint.2"} {
+		testkit.Must(t, os.WriteFile(filepath.Join(a.DataDir, name), checkpoint, 0o600))
+	}
+	file, records := recordsOf(a)
+	var stamp []byte
+	for i, at := 0, 0; at < len(checkpointed); i, at = i+1, at+len(records[i]) {
+		if holds[consensus.Stamp](records[i]) {
+			stamp = records[i]
+		}
+	}
+	stamp[recordHeader+1] ^= 1
+	testkit.Must(t, os.WriteFile(file, bytes.Join(records, nil), 0o600))
+	d.fence(a)
+	if f := d.mustFound(d.found(d.planVoters("d", "e")...), "--dry-run"); f.Certified <= last {
+		t.Errorf("it has %d certified entries, without entry %d", f.Certified, last)
 	}
 }

@@ -27,7 +27,7 @@ type Remains struct {
 	// IDs are those in the node's log that bear on a replay of the journals.
 	IDs []verify.ID `json:"ids,omitempty"`
 
-	endsWhole bool // past the node's log, with all the votes that were open there
+	endsWhole bool // no earlier than the node's log, with all the votes that were open there
 }
 
 // Remnant is a [store.SalvagedBlock].
@@ -113,7 +113,7 @@ func (n *stopped) salvageFolder(folder string, from *uint64, wantsVotes bool) (r
 	if (voted || journal.Damaged) && wantsVotes {
 		r.Journal, r.JournalDamaged = journal.Records, journal.Damaged
 	}
-	r.endsWhole = wantsVotes && !journal.Damaged && (voted || len(r.Blocks) > 0)
+	r.endsWhole = wantsVotes && !journal.Damaged && (voted || len(r.Blocks) > 0 || journal.Last == last.Certificate.Tail)
 	if records, err = r.records(); err != nil || len(records) == 0 || n.store.LacksIDs() {
 		return r, voted, err
 	}

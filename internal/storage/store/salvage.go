@@ -25,7 +25,8 @@ type SalvagedBlock struct {
 // SalvagedJournal is the sound records that had not been released where such a folder ends.
 type SalvagedJournal struct {
 	Records [][]byte
-	Damaged bool // others may have lain among them, or after them
+	Damaged bool        // others may have lain among them, or after them
+	Last    verify.Tail // of the folder's last sound block
 }
 
 // Salvage reads one of the folders that CutOff lists, past any damage. It yields each block that was certified after a tail, oldest first.
@@ -47,7 +48,7 @@ func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)
 	}
 	_, unmarked := disk.ReadFile(s.options.FS, filepath.Join(dir, shortName))
 	short := !errors.Is(unmarked, fs.ErrNotExist) || v.damagedTo == 0 // An earlier release leaves no mark, but cuts off no whole log.
-	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || short}, err
+	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || short, v.last}, err
 }
 
 type salvager struct {
@@ -55,6 +56,7 @@ type salvager struct {
 	after verify.Tail
 	yield func(SalvagedBlock)
 
+	last                verify.Tail
 	journal             []piece
 	loose               []extent // records of entries since the last sound block record
 	released, damagedTo Position
@@ -93,8 +95,11 @@ func (v *salvager) records() (records [][]byte) {
 
 func (v *salvager) takeBlock(data []byte) error {
 	b, err := parseBlock(data)
-	if err != nil || !b.ending.Certificate.After(v.after) && v.after != (verify.Tail{}) {
+	if err != nil {
 		return err
+	}
+	if v.last = b.ending.Certificate.Tail; !v.last.After(v.after) && v.after != (verify.Tail{}) {
+		return nil
 	}
 	salvaged := SalvagedBlock{Ending: b.ending, Handover: b.handover}
 	if v.bridging {
