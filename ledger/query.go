@@ -126,12 +126,12 @@ func ParseAnswer[A Answers](answer []byte) (a A, _ error) {
 type ReferenceState struct {
 	Booked bool
 	Entry  uint64
-	// Forgotten is the newest date, in Unix milliseconds, among the submitter's forgotten references, or zero.
+	// Forgotten is the newest date, in Unix milliseconds, among the owner's forgotten references, or zero.
 	// Up to that date the ledger cannot know whether a reference was booked. It is [AnyDate] if this text is known to be among them.
 	Forgotten int64
 }
 
-// ReferenceQuery asks which entry booked a submitter's reference.
+// ReferenceQuery asks which entry booked a reference of the submitter's owner.
 func ReferenceQuery(submitter, text string) []byte {
 	w := newQuery(queryReference)
 	w.Text(submitter)

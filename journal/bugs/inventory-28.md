@@ -13,4 +13,6 @@ A notary's return after 2 s of standstill starts the wait for witnesses, as a pe
 **Tests.** `TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory` in `internal/ops/operator`, and `TestAWitnessHasItsTimeWhenTwoNotariesReturn` in `internal/testing/sim`.
 
 **Cost.** Up to 2 s more when two notaries return together. Four more calls by each voter every 0.7 s while the log stands. A notary that lies can now stop other voters than its own.
-Two such voters that reach no witness are still a whole old quorum.
+
+**What is left.** Two such voters that reach no witness are still a whole old quorum. A model reviewer found that missing from the known issues, and the expected failure
+`TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone` shows the fork. Left to try: two voters whose notaries were silent together wait for a word from the third seat.

@@ -1,0 +1,55 @@
+# Review of the tests that changed from bb36b006 to 211efd00
+
+A model that wrote none of them read the diff of every changed or deleted test, with the simulator's, the checker's and the lab's rigs. It ran nothing.
+
+## Milder
+
+| test | change | verdict |
+|---|---|---|
+| `TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds` | A run that says the log could not be asked is not counted, whatever its exit code. | Milder than when it was added: both copies may issue the name. |
+| `forks-8.py`, now `TestTwoWholeVotersGoOnAfterTheLossOfARegionAndOfANotary` | The operator adds `--notary b=ADDRESS`. The command that had to work must now refuse. | A new step. |
+| `TestAClientTakesNoReplacedKeyForANode` | It refreshes the client until the old key is refused. | Milder: the time before a refresh is no longer tested. |
+| `TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce` | Amounts are quoted. | The workload changed to pass. Faults, seed and checks did not. |
+| `TestAnAmountThatItsCommaHasSplitIsNeverPaidInPart`, `TestQuotesKeepAReferenceThatLooksChanged` | Four files that must be accepted got four-digit accounts. | Milder on what is accepted. New cases are stricter on what is refused. |
+| `TestANotaryCostsAtMostTwoOfItsCalls` | Its limits rose from 1 and 4 ms to 9 and 16. | Milder, but no fault test. It is a fix's declared cost, and P8 needs measuring again. |
+
+## Accepted
+
+| test | change | verdict |
+|---|---|---|
+| The simulator's `settled` and `doomed` | A candidate that has gone back, or a misplaced notary, holds back the next loss. | Narrower, but that is "one loss at a time". |
+| Its images, `said.go`, and two tails of one chain | Any image may return, and two tails always fail. | Stricter |
+| The operators of the simulator, checker, lab and `TestNoAccidentLosesAReceipt` | They resume only beside a second seat in doubt, or for a named cause. | Stricter, apart from the next row |
+| `TestAVoterWhoseNotaryIsLostStartsTheLogOnlyOnItsMark`, `TestALostNotaryAndAnotherVotersPowerCut`, `needsOperator` | Four waits must now go on. A region's power cut beside a lost notary may wait, even with a watched mark. | The old rule forked. Sound while `forks-13` stays a known issue. |
+| `TestAnOutgoingVotersDiskIsKeptUntilTheArchiveHasItsBytes` | It waits for the newcomer's first check before it spoils the pack. | Same checks. The cause was not reproduced, so a false "may go" in that first second is not ruled out. |
+| `TestLogTimeInTheFutureRaisesAnAlarmUntilItComes`, `refusedLeader`, `TestASuccessorBooksNoIDThatWasCalledExpired` | A fix made the old setup unreachable. | As strict |
+| Expected failures `factors-7`, `inventory-30`, `inventory-38` | Each moved to the case that is left. | Their rows say so. |
+| `split_test.go`, `ledger/limits_test.go` | Demands for a leak, or to pay a doubtful row, are gone. | Right |
+| The checker's model of the ledger | It follows version 5's new refusals. | As strict |
+| All others | New cases, restored checks, new signatures | As strict or stricter |
+
+## inventory-54 to 75
+
+| ids | as strict as at 9981875a? |
+|---|---|
+| 60, 63, 69, 74 | Yes, by the diffs and the inventory's account |
+| 65, 75 | By their journal pages. The two named skips are gone. |
+| 57, 58, 59 | They stand as expected failures. third-3 was not run again. |
+| 54, 56 | No. They rest on limits. |
+| 64, 70, 73 | Partly. The checker's operator keeps a narrower `resume --notary`, and the simulator still sets some images' clocks right. |
+| 66, 67, 68, 72 | No, as their authors say: `Fill` takes some `ErrFull`, CI runs less at once, learners may send twice the requests, and drills under rules 1 read unproved answers. |
+| 55, 61, 62, 71 | Not checked. No journal page names these ids. |
+
+## Rows that left the known issues
+
+| row | verdict |
+|---|---|
+| `forks-8` | There is a way on now, but it is a new step. |
+| `inventory-30-full` | It became an alarm. The refusal after 33 million references remains. |
+| `listed-1` | Shown to be gone only for a client that has refreshed. |
+| `remitters-3` | Gone, at the price of refusing some honest rows. |
+| The others | Each has a test of its fix, in the diff or named in the journal. |
+
+## Not read
+
+The product's fixes, most new test files, the checker's new traps, CI's settings, and the tests as they stood at 9981875a.
