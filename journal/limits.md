@@ -42,7 +42,7 @@ A model that wrote none of the arguments tried each at 211efd00, by reasoning al
 | A notary's memory goes back with its voter's disk, while another seat loses data | None found, if a rebooted voter must go on beside a running notary. | Stands on that premise, but no row of "Outside it" has it now. |
 | Notaries that were called lost run on | The fault model lets a notary be cut off, and an operator cannot tell that from a loss. `resume --notary` could have them revoked itself. | A known issue. It is a limit only if they and their voters' copies reach nobody. |
 
-The rows on lying disks, stolen keys and two owners were then cut down, and the one on a notary's memory was added. All that was refuted, or that has a bug's name, is a known issue.
+The rows on lying disks and two owners were then cut down, and the one on a notary's memory was added. The one on stolen keys is still wider than its argument. All that was refuted, or that has a bug's name, is a known issue.
 
 ## The contradictions of e0dc65d7's manual
 
