@@ -20,6 +20,9 @@ All broke liveness in `notarised-sitting`, and each was the simulator's own faul
 | 107019 | A voter passed for recovered while its notary was yet to refuse it, and a second lost data | The call in hand and the synced journal count |
 | 2000015761 | The same, while its notary ran on the wrong folder | As in the second row above |
 | 2000018871 | A candidate went back, was seated, and was refused only after another seat's loss | That counts as a loss in its seat |
+| 2100002164 | A revert took a key that its voter had asked for. The proposal won after another seat's loss | The loss lasts until that seat's key changes, as for a revived host |
+
+The last four changes narrow the model again, to what it is meant to be: one seat's loss at a time. `notarised-any` still plays such schedules, and demands one history.
 
 ## Fresh seeds
 
@@ -28,6 +31,10 @@ The aim was 100,000 of each model, which takes about six core-hours. Five shared
 | model | commit | first seed | seeds | failed |
 |---|---|---|---|---|
 | `notarised-sitting` | just before a084cb9a | 200,000 | 20,000 | none |
-| `notarised-sitting` | 6fd7e791 | 2,000,000,000 | 30,000 | the last two above |
+| `notarised-sitting` | 6fd7e791 | 2,000,000,000 | 30,000 | 2000015761, 2000018871 |
 | `notarised-any` | a084cb9a | 2,000,000,000 | 50,000 | none |
 | `sitting`, `any` | 1d05a7e0 | 2,000,000,000 | 15,000 each | none |
+| `notarised-sitting` | 72ab397f | 2,100,000,000 | 14,000 | 2100002164 |
+| `notarised-any` | 72ab397f | 2,100,000,000 | 10,000 | none |
+
+All 21 planted bugs of R16 are caught.

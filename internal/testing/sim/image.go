@@ -56,6 +56,9 @@ func (m *machine) revertTo(i *image) {
 	w.note("memories reverted", m.identity, i.at)
 	m.crash()
 	w.orphanSwaps(m)
+	if seat, seated := w.truth.members().SeatOf(m.identity); seated && len(m.disk.keys) > 0 && !slices.Contains(i.disk.keys, m.disk.keys[len(m.disk.keys)-1]) {
+		m.outbid = w.truth.members().Seats[seat].Key
+	}
 	m.disk, m.host, m.notary, m.lostTime = i.disk.copy(), i.host, i.notary, i.lostTime+w.now-i.at
 	m.former = i.former
 	m.reverted, m.whole, w.reverted = true, nil, true
