@@ -6,5 +6,6 @@
 - **Fix.** A node that meets a signed list which the log lacks enforces it, saves it as `trust.unlogged`, and shows it to the voters until one has logged it. Notaries and learners fetch it from any voter that runs.
   `revoke` hands it to the running voters itself, and still exits 3, since nothing is logged.
 - **What is left.** If every node that has heard of it loses both its folders before the log runs, the cluster is as if the command had reached nobody. The admin's next command then brings it again.
+  If only a learner still has it, the holder gets in until that one next tells the voters, which after a long outage can take 90 s.
 - **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, now with no step of the admin, and `TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt` in `internal/node/enrolment`. Both were seen to fail without the fix and pass with it.
 - **Cost.** One more field in the protocol for joining. While the log is stopped, each command of that admin may wait 1.5 s longer.

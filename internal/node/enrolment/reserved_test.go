@@ -34,10 +34,10 @@ func TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds(t *testing.T) {
 				var issued, unasked atomic.Int32
 				for _, bank := range banks {
 					issuing.Go(func() {
-						if out := c.Run("credentials", "--dir", bank, "issue", fmt.Sprint("user-", i), "--role", "client"); strings.Contains(out.Stderr, "be asked") {
-							unasked.Add(1) // On a starved host it gives up on the log, and says so.
-						} else if out.Code == 0 {
+						if out := c.Run("credentials", "--dir", bank, "issue", fmt.Sprint("user-", i), "--role", "client"); out.Code == 0 {
 							issued.Add(1)
+						} else if strings.Contains(out.Stderr, "be asked") {
+							unasked.Add(1) // On a starved host it may give up on the log, and refuse.
 						}
 					})
 				}
