@@ -32,16 +32,15 @@ func TestAStatusThatWasHeldUpDoesNotSetTheTimeBack(t *testing.T) {
 // clockBench is a core whose peers say what time it is.
 type clockBench struct {
 	*Core
-	log    *logtest.Log
-	mono   time.Duration
-	run    uint64 // the peers'
-	keeper bool   // the last seat's clock has shown log time
+	log  *logtest.Log
+	mono time.Duration
+	run  uint64 // the peers'
 }
 
 func newClockBench() *clockBench {
 	log := logtest.New("clocks")
 	c, _ := unproven(log)
-	return &clockBench{c, log, time.Hour, 7, false}
+	return &clockBench{c, log, time.Hour, 7}
 }
 
 func (b *clockBench) trueTime() int64 { return logtest.Start + b.mono.Milliseconds() }
@@ -52,11 +51,9 @@ func (b *clockBench) after(passed, own time.Duration, peers ...time.Duration) ti
 	b.mono += passed
 	now := Clock{Mono: b.mono, Wall: b.trueTime() + own.Milliseconds()}
 	for i, off := range peers {
-		s := &Status{Run: b.run, Sent: b.mono, Wall: b.trueTime() + off.Milliseconds(), EchoRun: b.journal.run, Echo: b.mono}
-		if b.keeper && i == 1 {
-			s.RoundTrips[2] = keepsMark
-		}
-		b.Receive(now, b.log.Membership.Seats[1+i].Identity, s)
+		b.Receive(now, b.log.Membership.Seats[1+i].Identity, &Status{
+			Run: b.run, Sent: b.mono, Wall: b.trueTime() + off.Milliseconds(), EchoRun: b.journal.run, Echo: b.mono,
+		})
 	}
 	b.Flush(now)
 	return time.Duration(b.currentTime()-b.trueTime()) * time.Millisecond
@@ -158,27 +155,5 @@ func TestALateStatusIsNotTakenForASlowClock(t *testing.T) {
 		if seat := b.Report().Seats[1]; !seat.Heard || (seat.ClockAhead.Abs() > seat.ClockDoubt) != tc.apart {
 			t.Errorf("%s: got %+v", name, seat)
 		}
-	}
-}
-
-func TestAClockThatKeptLogTimeOutweighsTwoThatLeap(t *testing.T) {
-	const leap = 1000 * time.Hour
-	b := newClockBench()
-	b.keeper = true
-	if got := b.after(0, leap, leap, 0); got != 0 {
-		t.Errorf("the time is %v off", got)
-	}
-	if got := b.after(time.Hour, leap, leap); got != 0 {
-		t.Errorf("with the keeper unheard, the time is %v off", got)
-	}
-	b.keeper = false
-	if got := b.after(time.Second, leap, leap, 0); got != 0 {
-		t.Errorf("after the keeper's restart, the time is %v off", got)
-	}
-	if got := b.after(time.Second, leap, leap, leap); got != leap {
-		t.Errorf("all three have leapt, and the time has by %v", got)
-	}
-	if got := newClockBench().after(0, 0, 0, -time.Minute); got != 0 {
-		t.Errorf("beside a slow clock that never showed log time, the time is %v off", got)
 	}
 }

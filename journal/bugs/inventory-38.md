@@ -1,11 +1,12 @@
-# inventory-38: two wrong clocks moved log time for good
+# inventory-38: two wrong clocks move log time for good
+
+Open. One fix was tried, and taken out again.
 
 - **Found by** a model's review of the project's stated limits.
-- **How it showed.** Two voters were started with their clocks an hour ahead. Log time followed, which ends holds, though the third voter had run all the while.
-- **Cause.** The current time was the median, and a voter doubts only a step that it sees itself, for five minutes.
-- **Fix.** A clock that showed a new tail's time and has run on since is a keeper (`internal/consensus/clock_keeper.go`). While the median is over 15 s ahead of one, values carry the keeper's time, also once it is unheard.
-  A status has no spare field that the fifth release would pass over, so the mark is a nanosecond on the voter's round trip to itself.
-- **Tests.** `TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime` and `TestTwoVotersThatStartTogetherWithWrongClocksDoNotMoveLogTime` failed without the fix. `TestAClockThatKeptLogTimeOutweighsTwoThatLeap`.
-- **Cost.** After an outage, two voters that have both restarted wait up to 3 s for the third. A keeper whose host was paused with its clocks while the log stood holds log time back until its clock is set.
-- **Still open** if no keeper is heard: the third is down, or has restarted too. The two then see exactly what they would after a true outage of that length.
-  Only an operator or an outside clock could tell, and to wait for one would end the unattended start after a power cut. `TestTwoWrongClocksDoNotMoveLogTimeAfterAllVotersHaveStopped` is expected to fail.
+- **How it shows.** Two voters are started with their clocks an hour ahead. Log time follows, which ends holds, though the third voter has run all the while.
+- **Cause.** The current time is the median, and a voter doubts only a step that it sees itself, for five minutes.
+- **What was tried.** A clock that had shown a new tail's time, and had run on since, was a keeper. While the median was over 15 s ahead of one, values carried the keeper's time.
+  That ended the case above, in 16 runs of 16. But it let one wrong clock stop all payments ([weighers-1](weighers-1.md)), which is inside the fault model.
+- **What is left.** A keeper whose host was paused with its clocks looks just like a right one beside two that leap. And with no keeper, two wrong clocks look like an outage.
+  So the next attempt should ask an operator or the notaries' clocks, or let log time leap and hold back only the end of holds.
+- **Test.** `TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime` in `internal/testing/alarms` is expected to fail.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 
+	"golang.org/x/text/currency"
+
 	"tally/ledger"
 )
 
@@ -91,7 +93,7 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 	if isAccount(column) {
 		cells[at] = strings.ReplaceAll(joined.cell, ",", "")
 	}
-	if !d.paysOtherwise(r, d.withoutFlags(cells, at+1), at, end) || bytes.ContainsRune(r.between(at, end), '"') {
+	if !d.paysOtherwise(r, d.withPayableAmounts(cells, at+1), at, end) || bytes.ContainsRune(r.between(at, end), '"') {
 		return joined, false
 	}
 	cells[at] = joined.cell
@@ -101,18 +103,29 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 	return joined, true
 }
 
-// withoutFlags leaves only the digits of each amount from a cell on that lacks --decimals or --decimal-mark. Its row may be meant all the same.
-func (t *table) withoutFlags(cells []string, from int) []string {
+// withPayableAmounts puts 1 for each sum from a cell on that could not be paid as it is written. Its row may be meant all the same.
+func (t *table) withPayableAmounts(cells []string, from int) []string {
 	for i := from; i < len(cells); i++ {
-		if !slices.Contains(amountColumns, t.columns[i]) || !isNumber(cells[i]) {
+		if !slices.Contains(amountColumns, t.columns[i]) {
 			continue
 		}
-		if _, err := t.amount(cells[i]); err != nil && (Format{}).readings(withoutCurrency(cells[i])) != nil {
+		if amount, _ := t.amount(cells[i]); amount == 0 && isSum(cells[i]) {
 			cells = slices.Clone(cells)
-			cells[i] = strings.Join(strings.FieldsFunc(cells[i], notDigit), "")
+			cells[i] = "1"
 		}
 	}
 	return cells
+}
+
+// isSum also takes US$75, 75 EUR, (75) and 75.-, which are no amounts.
+func isSum(cell string) bool {
+	number := strings.TrimFunc(cell, notDigit)
+	if (Format{}).readings(number) == nil {
+		return false
+	}
+	letters := strings.Join(strings.FieldsFunc(cell, func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	_, err := currency.ParseISO(letters)
+	return letters == "" || err == nil || strings.ContainsFunc(cell, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
 }
 
 // paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
@@ -146,6 +159,8 @@ func isAccount(column string) bool { return column == "from" || column == "to" |
 func (f Format) decimalMarkOf(text, column string) string {
 	if column == ignored { // It may hold hours, a rate, or a deduction.
 		text, f.Decimals = strings.TrimPrefix(text, "-"), new(18)
+	} else if rest, padded := strings.CutPrefix(text, "0"); padded && isAccount(column) {
+		text = "1" + rest // 012,345 is grouped as any other.
 	}
 	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
 		return "."

@@ -48,6 +48,11 @@ func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
 	for _, row := range []string{"7000,101,500,75.50", `7000,101,500,"1,200"`, "10,500,10,75"} {
 		wantOutcome(t, last+row+"\n", Format{}, "could be")
 	}
+	wantOutcome(t, last+"7000,012,345,75\n", Format{}, "could be 012 or 012,345")
+	for _, amount := range []string{"US$75", "75 EUR", "EUR 75", "-75", "(75)", "0", "0.00", "75.-"} {
+		wantOutcome(t, last+"7000,101,500,"+amount+"\n", Format{}, "line 2")
+	}
+	wantOutcome(t, last+"7000,101,500,INV 75\n7000,101,500,2027-001\n", Format{}, "2 lines")
 	wantOutcome(t, last+"1,102,7000,417\n", Format{Total: "7000"}, "1 lines")
 	wantOutcome(t, last+"1,102,7000,INV-417\n1000,1002,7000,417\n", Format{}, "2 lines")
 }

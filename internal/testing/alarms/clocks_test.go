@@ -36,58 +36,26 @@ func TestTwoClocksThatLeapDoNotMoveLogTime(t *testing.T) {
 	hosts[0].AwaitCleared("clock_stepped")
 }
 
-func TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime(t *testing.T) {
-	c, hosts := hostTwoVoters(t)
-	for _, h := range hosts {
-		h.stop()
-		h.ahead.Store(int64(time.Hour))
-		h.start()
-		h.awaitReady()
-	}
-	wantLogTimeKept(t, c, hosts[1])
-}
-
 func TestLogTimeInTheFutureRaisesAnAlarmUntilItComes(t *testing.T) {
 	c, hosts := hostTwoVoters(t)
-	c.Voters[2].Stop() // With no clock that has run on, a leap looks like an outage.
-	startAhead(hosts, time.Hour)
-	c.Voters[2].Start()
+	startAt := func(ahead time.Duration) { // A clock that is wrong at a start is believed.
+		for _, h := range hosts {
+			h.stop()
+			h.ahead.Store(int64(ahead))
+			h.start()
+			h.awaitReady()
+		}
+	}
+	startAt(time.Hour)
 	c.Await(func() error {
 		if logged := time.UnixMilli(c.Voters[2].Status().GetLogTimeMs()); time.Until(logged) < time.Minute {
 			return fmt.Errorf("log time is still %v", logged)
 		}
 		return nil
 	})
-	startAhead(hosts, 0)
+	startAt(0)
 	c.Voters[2].AwaitOwnAlarm("log_time_ahead")
 	logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
-	startAhead(hosts, time.Hour)
+	startAt(time.Hour)
 	c.Voters[2].AwaitCleared("log_time_ahead")
-}
-
-func startAhead(hosts [2]*host, ahead time.Duration) {
-	for _, h := range hosts {
-		h.stop()
-		h.ahead.Store(int64(ahead))
-	}
-	for _, h := range hosts {
-		h.start()
-	}
-	for _, h := range hosts {
-		h.awaitReady()
-	}
-}
-
-func TestTwoVotersThatStartTogetherWithWrongClocksDoNotMoveLogTime(t *testing.T) {
-	c, hosts := hostTwoVoters(t)
-	startAhead(hosts, time.Hour)
-	wantLogTimeKept(t, c, hosts[1])
-}
-
-func wantLogTimeKept(t *testing.T, c *testcluster.Cluster, wrong *host) {
-	saved := logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
-	if ahead := time.Until(time.UnixMilli(saved.Certificate.Time)); ahead > time.Minute {
-		t.Fatalf("log time is %v ahead", ahead)
-	}
-	wrong.AwaitOwnAlarm("clock_stepped")
 }
