@@ -45,7 +45,8 @@ func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
 	wantOutcome(t, first+"7000,1000,101,\"500\"\n", Format{}, "1 lines")
 	wantOutcome(t, last+"1000,101,500,7000\n", Format{}, "--total")
 	wantOutcome(t, last+"101,500,2000,4711\n", Format{}, "its from could be 101 or 101,500")
-	for _, row := range []string{"7000,101,500,75.50", `7000,101,500,"1,200"`, "10,500,10,75"} {
+	for _, row := range []string{"7000,101,500,75.50", `7000,101,500,"1,200"`, "10,500,10,75",
+		"1,3,250,000417", `100,102,"1",200`, "100,102,1, 418", "100,101,80,17", `100,101,7000,"417.0"`} {
 		wantOutcome(t, last+row+"\n", Format{}, "could be")
 	}
 	wantOutcome(t, last+"7000,012,345,75\n", Format{}, "could be 012 or 012,345")
