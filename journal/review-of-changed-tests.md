@@ -53,3 +53,8 @@ A model that wrote none of them read the diff of every changed or deleted test, 
 ## Not read
 
 The product's fixes, most new test files, the checker's new traps, CI's settings, and the tests as they stood at 9981875a.
+
+## Since then
+
+The test of two copies counts every issue again, and forks-8 and listed-1 are known issues again, with their old expected failures.
+Nobody else has read the simulator's last narrowing (903500eb), or the change to `FuzzAnOwnerIsANameThatACredentialCanHave`.

@@ -41,8 +41,32 @@ So every group of fixes brought new bugs, which its own tests had not shown.
 | lectors | Fixes to reads and stops | 5 | A lying learner passed an old prefix as fresh (lectors-1) |
 | marshals | The mends of bailiffs' and tylers' finds, and copies of disks | 5 | Two more ways to the fork of bailiffs-6 |
 
-No new tester has tried these fixes on real processes: those of marshals-4 and 5, locksmiths-1 to 7 and 9, executors-1 to 4, paymasters-1 to 8, lectors-1, 2, 3 and 5, and bailiffs-4.
-Nor has one tried the older fixes of refused-1, 2, 4, 5 and 6, inventory-10, ci-2, tremors-1, heralds-1, herds-7, wardens-3, world-2, and ushers-3 and 4.
+## Testers of bb36b006, and of the fixes after it
+
+| tester | part | finds | the worst |
+|---|---|---|---|
+| assessors | The core, and [a record against the promises](promises-at-bb36b006.md) | 1 | A flipped balance was served as confirmed |
+| carters | Clients and connectors, and the fixes of paymasters and lectors | 2 | `--repeats` paid a third batch's line again (carters-2) |
+| vergers | The operator's tools, and the fixes of marshals, executors and locksmiths | 4 | An old key could end the one in use (vergers-1) |
+| tipstaffs | Fixes to starts, and sim-1 | 2 | A wiped voter could get no new notary (tipstaffs-1) |
+| almsmen | Fixes to successors and payment files | 4 | A successor dropped a signed payment (almsmen-3) |
+| doorkeepers | Fixes to credentials, and each role | 4 | A revocation stalled a file's run (doorkeepers-4) |
+| weighers | Later fixes, and the recorder | 2 | A split account was paid (weighers-2). The fix of inventory-38 stopped payments, and was taken out |
+
+No new tester has met the triggers of these fixes on real processes: sim-1, inventory-12 and 18, outside-26, sleep under `tally dev`, checker-1, badges-4, compared-1, factors-3, lectors-1 to 3, and locksmiths-4.
+Those of tipstaffs-1 and 2, doorkeepers-1 to 4 and weighers-2 had only their finders' scripts.
+Nor has one tried the older fixes of refused-1, 2, 4, 5 and 6, inventory-10, ci-2, tremors-1, heralds-1, herds-7, wardens-3 and world-2.
+
+These leads were not followed:
+
+- `tally restore` once kept asking a retired voter, in a cluster of two releases.
+- `tally status --wait` exits 0 beside the alarm of an archive that was moved under load.
+- `successor found` leaves lost notaries unrevoked, and once demanded `--give-up` though damage had spared every batch.
+- `tally release` once passed a disk in a test that had spoilt a pack. By reading, a newcomer had mended it.
+- An unused token for `fay` stays valid after the root invites `fay+x`, and `issue alice+new` needs no `--same-holder` after `alice` was revoked.
+- `renew --also-named` finds no credential of an invited node, and `revoke` without `--dir` refuses a replaced key's serial.
+- `tally bulk --dry-run` takes a split account before the amount `1.2E+03`.
+- On one core, eight blackouts had not drained after four minutes.
 
 The tests of these were not seen to fail without their fixes: the first port of listed keys, tylers-2 to 4, forks-7, 15 and 16, K6, bailiffs-1, 2, 3, 5 and 6, and drovers-7.
 
@@ -93,7 +117,8 @@ Nobody has reviewed the change to `TestAnAmountThatItsCommaHasSplitIsNeverPaidIn
 
 ### From 48a8dd1d to cabdaf9e
 
-A reviewer that had written none of them read these. Since then K22 and wardrobes-6 are known issues again, with their old expected failures, and the snapshot under a first notary and the split row are listed too. The rest stands.
+A reviewer that had written none of them read these. Since then K22 and wardrobes-6 are known issues again, with their old expected failures, and the snapshot under a first notary and the split row are listed too. The rest stands as of bb36b006.
+Later, `mayTakeImage`, the credentials' tests but for wardens-7's, R16's assertions, the voter's rejoin, the archive's test of 48a8dd1d and the test of a lie were made strict again, and the operators narrower. [The next review](review-of-changed-tests.md) has those.
 
 | test | change | verdict |
 |---|---|---|

@@ -13,6 +13,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/ledger"
 	"tally/machine"
+	"tally/verify"
 )
 
 var today = time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
@@ -375,12 +376,14 @@ func TestTheSwitchKeepsEveryAccount(t *testing.T) {
 }
 
 func FuzzAnOwnerIsANameThatACredentialCanHave(f *testing.F) {
-	for _, name := range []string{"a", "A.b_c@d-9", "-a", "a b", "é", "a\n", strings.Repeat("x", 64), strings.Repeat("x", 65)} {
+	for _, name := range []string{"a", "A.b_c@d-9", "-a", "a b", "é", "a\n", "a+b", "a+", "+b", strings.Repeat("x", 64), strings.Repeat("x", 65)} {
 		f.Add(name)
 	}
 	f.Fuzz(func(t *testing.T, name string) {
-		if ours, theirs := ledger.Check(ledger.Mandate{Name: name}), pki.CheckName(name); (ours == nil) != (theirs == nil) {
+		if ours, theirs := ledger.Check(ledger.Mandate{Name: name}), pki.CheckName(name); (ours == nil) != (theirs == nil && verify.Owner(name) == name) {
 			t.Errorf("%q: %v, and for a credential: %v", name, ours, theirs)
+		} else if err := ledger.Check(ledger.Mandate{Name: verify.Owner(name)}); theirs == nil && err != nil {
+			t.Errorf("the owner of %q: %v", name, err)
 		}
 	})
 }
