@@ -82,7 +82,7 @@ All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now wai
 | forks-5 | It could not be set up, since a key's first command now waits until the log lists that key. A copy whose payer has used her key before is right, and shows the bug on e0dc65d7 |
 | world-2 | It needs systemd |
 
-world-report88 counts as right because the error now names its cause. Such a bucket still cannot be used.
+At 4a710194, 81 were right and none showed its bug. world-report85 ran as a copy that gives the new flag. forks-5, forks-12, inventory-45 and tellers-8 lacked their changed steps, world-report88 and 94 an S3 server, and world-2 systemd.
 
 ## What the fixes cost
 
@@ -94,6 +94,14 @@ world-report88 counts as right because the error now names its cause. Such a buc
 | A read | 3.0 / 54, 1.5 / 12, 1.4 / 12 | 3.0 / 44, 1.6 / 35, 1.4 / 31 |
 | A read of one's own write | 54 / 114, 48 / 74, 49 / 75 | 54 / 101, 51 / 79, 50 / 76 |
 | The wait for a confirmed result | 9.5 / 20, 9.6 / 17, 9.6 / 16 | 9.5 / 19, 9.6 / 16, 9.6 / 16 |
+
+Later commits ran in the same way.
+
+| a receipt, ms, p50 / p99 | e0dc65d7 | that commit |
+|---|---|---|
+| e3252580. The host was busy in the first run | 26 / 45, 22 / 40, 21 / 37 | 21 / 36, 21 / 38, 20 / 34 |
+| d928c794, with the fix of [sim-1](bugs/sim-1.md). The host was busy throughout | 29 / 54, 29 / 51, 34 / 60 | 50 / 112, 42 / 75, 41 / 68 |
+| c255ccbc. The host was busy in the first run | 27 / 46, 19 / 34, 19 / 33 | 24 / 42, 24 / 41, 23 / 40 |
 
 The slower reads are likely those of the newest entries, which a learner now shows only once they are confirmed. Each bug's file has its cost in availability.
 

@@ -38,3 +38,5 @@ The aim was 100,000 of each model, which takes about six core-hours. Five shared
 | `notarised-any` | 72ab397f | 2,100,000,000 | 10,000 | none |
 
 All 21 planted bugs of R16 are caught.
+
+At 903500eb, 10,000 further seeds of each notarised model passed.
