@@ -334,8 +334,11 @@ func TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited(t *testing.T) {
 	s.api.Register(rpc)
 	api.Mount(mux, rpc)
 	for inTime := false; !inTime; {
+		paid := s.size() // The log may end with the third voter's state hash, which a tail gives at once.
+		s.pay()
+		s.attest()
 		ctx, end := context.WithCancel(pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader}))
-		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/tally.v1.LogService/Tail", strings.NewReader(fmt.Sprintf(`{"from": %d}`, s.size()-1)))
+		request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/tally.v1.LogService/Tail", strings.NewReader(fmt.Sprintf(`{"from": %d}`, paid)))
 		request.Header.Set("Content-Type", "application/json")
 		out, began := firstLine{httptest.NewRecorder(), end}, time.Now()
 		var tail sync.WaitGroup
