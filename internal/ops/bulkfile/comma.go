@@ -3,6 +3,7 @@ package bulkfile
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -97,10 +98,16 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 		return joined, false
 	}
 	cells[at] = joined.cell
-	amount, _ := d.amount(d.cell(r.cells, "amount")) // A row with none adds nothing to the sum.
-	otherAmount, _ := format.amount(d.cell(cells, "amount"))
-	joined.inTotal = amount != otherAmount
+	own, other := d.cell(r.cells, "amount"), d.cell(cells, "amount")
+	amount, _ := d.amount(own) // A row with none adds nothing to the sum.
+	otherAmount, unread := format.amount(other)
+	joined.inTotal = amount != otherAmount && (unread == nil || significantDigits(own) != significantDigits(other))
 	return joined, true
+}
+
+// significantDigits are the same for two sums that may be equal, whatever their notation and unit.
+func significantDigits(sum string) string {
+	return strings.Trim(strings.Join(strings.FieldsFunc(mantissa(sum), notDigit), ""), "0")
 }
 
 // withPayableAmounts puts 1 for each sum from a cell on that could not be paid as it is written. Its row may be meant all the same.
@@ -117,13 +124,22 @@ func (t *table) withPayableAmounts(cells []string, from int) []string {
 	return cells
 }
 
-// isSum also takes US$75, 75 EUR, (75) and 75.-, which are no amounts.
+// exponent ends a number in scientific notation.
+var exponent = regexp.MustCompile(`[.,]?[Ee][+-]?\d+$`)
+
+// mantissa is a cell from its first digit to its last, without an exponent.
+func mantissa(cell string) string {
+	return exponent.ReplaceAllString(strings.TrimFunc(cell, notDigit), "")
+}
+
+// isSum says that a cell is one number, in any notation, with no word beside it but a currency.
+// So it takes every amount under any flags, and also US$75, 75 EUR, (75), 75.- and 1.2E+03, which are no amounts.
 func isSum(cell string) bool {
-	number := strings.TrimFunc(cell, notDigit)
-	if (Format{}).readings(number) == nil {
+	if (Format{}).readings(mantissa(cell)) == nil {
 		return false
 	}
-	letters := strings.Join(strings.FieldsFunc(cell, func(r rune) bool { return !unicode.IsLetter(r) }), "")
+	beside := strings.Replace(cell, strings.TrimFunc(cell, notDigit), "", 1)
+	letters := strings.Join(strings.FieldsFunc(beside, func(r rune) bool { return !unicode.IsLetter(r) }), "")
 	_, err := currency.ParseISO(letters)
 	return letters == "" || err == nil || strings.ContainsFunc(cell, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
 }

@@ -1,6 +1,10 @@
 package bulkfile
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
 
 func TestTextThatItsCommaHasSplitMovesNoNumberIntoAPayment(t *testing.T) {
 	const hours, memo = "from,to,name,hours,amount,memo\n", "from,to,memo,amount,reference\n"
@@ -56,4 +60,39 @@ func TestAnAccountThatItsCommaHasSplitIsNeverPaid(t *testing.T) {
 	wantOutcome(t, last+"7000,101,500,INV 75\n7000,101,500,2027-001\n", Format{}, "2 lines")
 	wantOutcome(t, last+"1,102,7000,417\n", Format{Total: "7000"}, "1 lines")
 	wantOutcome(t, last+"1,102,7000,INV-417\n1000,1002,7000,417\n", Format{}, "2 lines")
+}
+
+// Each is an amount under some flags, or a number that would be refused as one for its form alone.
+func TestNoFormOfAnAmountHidesASplitAccount(t *testing.T) {
+	numbers := []string{
+		"75", "0075", "0", "75.50", "75,50", ".5", "1.200", "1,200.50", "1.200,50", "1'200", "1’200", "1 200", "1\u202f200", "1,20,000", "0.123456789",
+		"9223372036854775807", "99999999999999999999", "1.2E+03", "1,2E+03", "1.E+03", "1E+03", "1.2e3", "5e-02",
+	}
+	formats := []Format{{}, {Decimals: new(0)}, {Decimals: new(2), DecimalMark: "."}, {Decimals: new(2), DecimalMark: ","}}
+	for _, number := range numbers {
+		for _, around := range []string{"%s", "+%s", "-%s", "(%s)", "$%s", "%s €", "%s¢", "US$%s", "EUR %s", "%s EUR"} {
+			cell := fmt.Sprintf(around, number)
+			if strings.Contains(cell, ",") {
+				cell = `"` + cell + `"`
+			}
+			for _, format := range formats {
+				wantOutcome(t, "from,to,amount,memo\n7000,101,500,"+cell+"\n", format, "since a comma also ends a cell")
+			}
+			wantOutcome(t, "from,to,amount,memo\n7000,101,500,"+cell+"\n", Format{}, "line 2: its to could be 101 or 101,500")
+			wantOutcome(t, "from,to,amount,memo\n7000,1001,5000,"+cell+"\n", Format{}, "1 lines")
+		}
+	}
+	for _, memo := range []string{"E17", "12E", "flat 2E4", "2E4 5AB", "2 chairs", "1.2E+03 rent"} {
+		wantOutcome(t, "from,to,amount,memo\n7000,101,500,"+memo+"\n", Format{}, "1 lines")
+	}
+}
+
+func TestATotalThatBothReadingsMayHaveSettlesNothing(t *testing.T) {
+	const row = "from,to,amount,memo\n7000,101,500,"
+	for _, amount := range []string{"500", "500.00", "$500", "500 EUR", "5E+02", "5.0e2"} {
+		wantOutcome(t, row+amount+"\n", Format{Total: "500"}, "line 2: its to could be 101 or 101,500")
+	}
+	for _, memo := range []string{"5000", "75.50", "75 EUR", "1.2E+03"} {
+		wantOutcome(t, row+memo+"\n", Format{Total: "500"}, "1 lines")
+	}
 }
