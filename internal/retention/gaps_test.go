@@ -144,3 +144,26 @@ func TestAGapThatIsGivenUpLateIsStillKnownToBeOld(t *testing.T) {
 		})
 	}
 }
+
+// Voters that all start from snapshots, and a successor's, learn from it that the gap held no id which they must remember.
+func TestTheFirstSealAfterAGapBearsTheEarliestCertificate(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		a := s.options.Archive
+		testkit.Must(t, s.Prune(logtest.Must(s.Prunable(2*pack))))
+		objects.lose(t, "*")
+		for _, seal := range objects.objects("seals/*/*") {
+			testkit.Must(t, os.Remove(seal))
+		}
+		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), 0, 2*pack), retainAWhile(s)))
+		first := logtest.Must(a.NewestPast(t.Context(), func(size uint64, _ archive.Sealed, _ error) bool { return size > 3*pack }))
+		if earliest := logtest.Must(s.Locate(3*pack-1, 0)).Certificate; first.Anchor.Size() != 3*pack || first.Certificate.Tail != earliest.Tail {
+			t.Errorf("the first seal is of %d entries, with a certificate of %d and not of %d", first.Anchor.Size(), first.Certificate.Size, earliest.Size)
+		}
+		if newest := logtest.Must(a.Newest(t.Context())); newest.Certificate.Size != s.Size() {
+			t.Errorf("the newest seal has a certificate of %d entries", newest.Certificate.Size)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"tally/internal/net/pki"
 	"tally/internal/storage/archive"
@@ -128,6 +129,15 @@ func (c *carrier) forgetIDs() {
 	}
 	c.clock.Forgotten = max(c.clock.Forgotten, c.clock.Time+c.old.Genesis().HorizonMS)
 	c.base.Certificate = c.certify().Certificate
+}
+
+// NewIDsFrom is the time of the earliest id that the successor takes, if it has forgotten all that it inherits. Otherwise it is zero.
+// An id that is made before then is refused for good, however late it is sent.
+func (f Founded) NewIDsFrom() time.Time {
+	if last := f.Genesis.Base.Certificate; last.Forgotten > last.Time {
+		return time.UnixMilli(last.Forgotten + 1)
+	}
+	return time.Time{}
 }
 
 // explainMissing says what an operator can do about an archive that lacks entries before a snapshot.

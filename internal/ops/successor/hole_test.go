@@ -35,11 +35,6 @@ func (d *drill) giveUpAsAdvised(place string, found []string) verify.Range {
 	return hole
 }
 
-// awaitNewIDs waits until the successor takes an id that is made now.
-func awaitNewIDs(f successor.Founded) {
-	time.Sleep(time.Until(time.UnixMilli(f.Genesis.Base.Certificate.Forgotten + 1)))
-}
-
 // mustNotPayAgain resends an inherited command, which must keep its index or be left to a look-up.
 func (d *drill) mustNotPayAgain(command client.Command, index uint64) {
 	d.t.Helper()
@@ -66,9 +61,9 @@ func TestASuccessorIsFoundedOnAPrunedLearnerThoughTheArchiveHasLostAPack(t *test
 	if want := (verify.Range{First: 0, Last: archive.PackSize - 1}); hole != want || !slices.Equal(f.Holes, []verify.Range{want}) || f.GivenUp != nil || f.Certified != size {
 		t.Fatalf("of %d entries it inherits %d, with the holes %v, and gives up %v", size, f.Certified, f.Holes, f.GivenUp)
 	}
+	fresh := pay(100)
 	d.begin(d.Learners, voters...)
-	awaitNewIDs(f)
-	last := d.submit(pay(100))
+	last := d.submit(fresh)
 	d.mustNotPayAgain(payment, index)
 	for _, n := range append(voters, thin) {
 		if got := d.balance(n, last); got != 185 { // with the 9 that was paid in the hole
@@ -116,14 +111,16 @@ func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T
 			d.MustRun(fence...)
 			d.giveUpAsAdvised(place, found)
 			d.MustRun(fence...)
-			f := d.mustFound(found)
+			f, fresh := d.mustFound(found), pay(100)
+			if f.NewIDsFrom().IsZero() {
+				t.Fatal("the successor claims to know the ids of the hole")
+			}
 			d.begin(survivors, voters...)
 			for _, n := range voters {
 				n.AwaitReady()
 			}
 			d.mustNotPayAgain(payment, index)
-			awaitNewIDs(f)
-			last := d.submit(pay(100))
+			last := d.submit(fresh)
 			for _, n := range append(voters, learner) {
 				if got := d.balance(n, last); got != 110 {
 					t.Errorf("%s has the balance %d", n.Name, got)

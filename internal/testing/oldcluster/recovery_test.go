@@ -14,6 +14,7 @@ import (
 	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -190,11 +191,12 @@ func TestASuccessorVotesThoughAnOldGapWasGivenUpLately(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	start := slices.Max(firstIndexes(c.Voters[0], c.Voters[1], c.Voters[2], learner))
+	start -= start % archive.PackSize // A node that has taken a peer's snapshot starts inside a pack, which the others hold.
 	testkit.Must(t, errors.Join(os.RemoveAll(c.archive), os.Mkdir(c.archive, 0o700)))
 	c.MustRun("archive", "init", c.archive)
 	c.MustRun("archive", "give-up", c.archive, "--from", "0", "--to", fmt.Sprint(start))
 	c.Await(func() error {
-		if len(c.glob("*/seals/*/*")) == 0 {
+		if len(c.glob("*/seals/*/[0-9]*")) == 0 { // Not one that is still being written.
 			return errors.New("nothing is sealed")
 		}
 		return nil
