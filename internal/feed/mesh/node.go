@@ -85,7 +85,7 @@ type Node struct {
 	stop    context.CancelFunc
 	tasks   sync.WaitGroup
 
-	// heard is the newest history that handovers from peers have shown. It serves only to check seals.
+	// heard is the newest history that handovers from peers have shown. No entry is accepted by it.
 	heard   atomic.Pointer[verify.History]
 	serving *pace.Slots   // for ranges
 	wanting *pace.Slots   // for chunks, one request at a time for each name
@@ -204,9 +204,14 @@ func (n *Node) noteLog(now time.Duration) {
 	}
 	var voters []string
 	history := n.history()
-	if epoch := history.Membership().Epoch; n.learner != nil && epoch != n.epoch {
+	if epoch := history.Membership().Epoch; epoch != n.epoch {
 		n.epoch = epoch
-		n.learner.policy.SetEpochStart(n.epochStart())
+		if n.learner != nil {
+			n.learner.policy.SetEpochStart(n.epochStart())
+		}
+		for _, l := range n.callers { // Their writers send the handover. A caller's other sources may never have it.
+			wait.Nudge(l.wake)
+		}
 	}
 	for _, seat := range history.Membership().Seats {
 		if seat.Identity != n.cfg.Name {

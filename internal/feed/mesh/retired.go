@@ -15,6 +15,17 @@ import (
 // Handovers are those that the node knows, from its log or from its peers.
 func (n *Node) Handovers() []verify.Handover { return n.history().Handovers() }
 
+// Hear takes handovers that the log may lack, and passes them on. It ignores them unless they prove themselves under those
+// that it knows. They may then be of a second history, which an audit will show.
+func (n *Node) Hear(handovers ...verify.Handover) {
+	n.step(func(now time.Duration) {
+		if next, err := n.history().Advance(handovers...); err == nil {
+			n.heard.Store(next)
+			n.noteLog(now)
+		}
+	})
+}
+
 // epochStart is the index at which the newest membership began. Only a learner that has come so far can prove the entries before it.
 func (n *Node) epochStart() uint64 { return startOfNewest(n.history()) }
 

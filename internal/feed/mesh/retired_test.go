@@ -150,3 +150,49 @@ func TestALearnerAsksForTheProofsThatAnEarlierReleaseDoesNotSend(t *testing.T) {
 	c.ports.Store(keeper.cfg.Address, pkitest.Serve(c, earlier, nil))
 	c.awaitSize(c.log.Tail.Size, c.start(Config{Name: "lagging", Seeds: []string{keeper.cfg.Address}}))
 }
+
+func TestAHandoverGoesOutOnLinksThatCarryNothingElse(t *testing.T) {
+	c := newCluster(t)
+	v := c.voter(c.log.Membership.Seats[2])
+	caller := c.learner("caller")
+	caller.stop()
+	k := logtest.Must(caller.dial(c.Context(), v.cfg.Address))
+	var greeted, told atomic.Bool
+	k.send(ping)
+	go func() {
+		_ = k.listen(func(_ *link, m message) error {
+			switch m.(type) {
+			case refusal:
+				greeted.Store(true)
+			case handover:
+				told.Store(true)
+			}
+			return nil
+		})
+	}()
+	c.await("the link is at rest", greeted.Load)
+	c.certify(func(l *logtest.Log) { l.Readmit(0) })
+	c.await("the handover has come", told.Load)
+}
+
+func TestAVoterPassesOnOnlyHandoversThatProveThemselves(t *testing.T) {
+	c := newCluster(t)
+	v := c.voter(c.log.Membership.Seats[2])
+	n := c.start(Config{Name: "fed", Seeds: []string{v.cfg.Address}})
+	size := c.fill(1)
+	c.awaitSize(size, n)
+	c.mu.Lock()
+	c.log.Readmit(0)
+	genuine := c.log.Handovers[0]
+	c.mu.Unlock()
+	forged := genuine
+	forged.Membership.Seats[0].Address = "thief.example:7400"
+	if v.Hear(forged); len(v.Handovers()) != 0 {
+		t.Fatal("it took a membership that nobody has certified")
+	}
+	v.Hear(genuine)
+	c.await("the learner has heard", func() bool { return len(n.Handovers()) == 1 })
+	if head := n.Head(); head.Size != size || head.Trust.History().Membership().Epoch != 0 {
+		t.Errorf("its log has %d entries, and is in epoch %d", head.Size, head.Trust.History().Membership().Epoch)
+	}
+}

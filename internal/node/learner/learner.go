@@ -113,6 +113,9 @@ func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
 // Peers is [mesh.Node.Peers].
 func (l *Learner) Peers() []string { return l.mesh.Peers() }
 
+// Hear is [mesh.Node.Hear].
+func (l *Learner) Hear(handovers ...verify.Handover) { l.mesh.Hear(handovers...) }
+
 // Witnesses picks some of the seeds and of the roster's learners at random, whether or not they have been heard of late.
 func (l *Learner) Witnesses(most int) []string {
 	addresses := slices.Clone(l.cfg.Seeds)
