@@ -1,6 +1,14 @@
 # porters-9: in a successor, the index of a void hold names another hold
 
-Ended for holds from version 4 on, which answer only to their references: `TestAPostOfAVoidHoldPaysNoOtherHold` passes. A hold that a successor placed under an earlier version keeps its index, and this fault, until it ends. The notes below are from before that.
+Ended for holds from version 4 on, which answer only to their references: `TestAPostOfAVoidHoldPaysNoOtherHold` passes. A hold that a successor placed under an earlier version keeps its index until it ends.
+
+**Partly fixed for those.** `tally post` and `tally void`, with which it first showed, now refuse an index past the inherited entries unless `--read-in` names the successor, by the rule that `tally return` has.
+`TestTheCommandEndsNoOlderHoldByAnIndexThatALostOneMayHaveHad` fails without that. The cost is that a script which ends such holds by index in a successor must add the flag.
+
+**Still open** for the Go client, the API and the rows of a file. `TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` is expected to fail. Each would need a new field for the cluster that the index was read in, since an older hold may have no reference, and a bare refusal would leave it to expire.
+The ledger cannot refuse in their place: it does not know where the inheritance ends, and a new rule begins only at `tally upgrade finish`, after which no such hold is placed. Neither was built.
+
+The notes below are from before version 4.
 
 - **Found by** a model tester of the clients and connectors, by reading. It was then shown on real processes.
 - **How it showed.** Hold 86, for account 2, was lost with two voters. The same name placed holds for account 3 in the successor. `tally post 86 7` exited 0 and paid account 3. By its reference the post is `no_hold`.

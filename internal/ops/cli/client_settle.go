@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"fmt"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tally/client"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // settleCommands are the ledger's commands beyond opening and paying.
@@ -50,6 +53,29 @@ func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 	}
 }
 
+// addEndedHoldFlags is addHoldFlag for a post or a void.
+func (a *app) addEndedHoldFlags(command *cobra.Command) func(*arguments) ledger.HoldID {
+	var readIn verify.ClusterID
+	addReadInFlag(command, &readIn)
+	hold := addHoldFlag(command)
+	return func(p *arguments) ledger.HoldID {
+		id := hold(p)
+		if id.Reference == "" && p.err == nil {
+			p.err = a.withReader("", func(r *client.Reader) error { return checkHoldIndex(r.Trust().History(), id.Index, readIn) })
+		}
+		return id
+	}
+}
+
+// checkHoldIndex refuses an index that a successor may have given to another hold than the one that was placed.
+func checkHoldIndex(history *verify.History, entry uint64, readIn verify.ClusterID) error {
+	if !isShared(history, max(entry, entry+1), readIn) {
+		return fmt.Errorf("%w: entry %d may be another hold here than where you read it. If you read the index in this cluster, add --read-in %v. %s",
+			client.ErrInvalid, entry, history.Cluster(), takenForIndex)
+	}
+	return nil
+}
+
 // asIndex reads an argument that is an index or a reference. One with a leading zero is a reference.
 func asIndex(word string) (_ uint64, isIndex bool) {
 	index, _ := strconv.ParseUint(word, 10, 64)
@@ -76,15 +102,16 @@ func (a *app) postCommand() *cobra.Command {
 		Short:   "Pay all or part of a hold, and free the rest",
 		Example: "  tally post ORDER-9 200\n  tally post 4711 200 --by-reference",
 	}
-	hold := addHoldFlag(command)
+	hold := a.addEndedHoldFlags(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
-		return ledger.Post{Hold: hold(p), Amount: p.amount(1, "AMOUNT")}
+		amount := p.amount(1, "AMOUNT")
+		return ledger.Post{Hold: hold(p), Amount: amount}
 	})
 }
 
 func (a *app) voidCommand() *cobra.Command {
 	command := &cobra.Command{Use: "void HOLD", Short: "Free a hold without paying it", Example: "  tally void ORDER-9\n  tally void ORDER-9 --placer alice"}
-	hold := addHoldFlag(command)
+	hold := a.addEndedHoldFlags(command)
 	return a.ledgerCommand(command, cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Void{Hold: hold(p)} })
 }
 

@@ -3,13 +3,16 @@
 package successor_test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
+	"tally/client"
 	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
+	"tally/ledger"
 )
 
 func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
@@ -23,5 +26,15 @@ func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
 	d.mustFound(d.found(d.planVoters("d", "e")...))
 	if !logtest.Must(pki.ReadCAFile(filepath.Join(d.Dir, pki.CAFile))).Revoked.Covers(eve) {
 		knownbugs.Show(t, "eve's credential is valid again")
+	}
+}
+
+func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
+	d, _, reused := reuseAHoldsIndex(t)
+	_, err := d.Client("admin").Submit(d.Context(), client.LedgerCommand(ledger.Post{Hold: ledger.HoldID{Index: reused}, Amount: 7}, ""))
+	if d.balance(d.Voters[0], d.submit(pay(1))) != 1 {
+		knownbugs.Show(t, "the post of hold %d, which was for account 2, has paid account 1", reused)
+	} else if err != nil && !errors.Is(err, client.ErrInvalid) {
+		t.Fatal(err)
 	}
 }

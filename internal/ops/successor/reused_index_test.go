@@ -54,3 +54,49 @@ func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 	d.MustRun("return", "1", payment, "2", "--read-in", admin.Trust().History().Cluster().String())
 	d.MustRun("return", "1", "paid", "3", "--submitter", "admin")
 }
+
+// reuseAHoldsIndex loses a hold for account 2 under rules 3, and has the successor place one for account 1 at that index.
+// It also returns the index of a hold for account 2 that is inherited.
+func reuseAHoldsIndex(t *testing.T) (d *drill, kept, reused uint64) {
+	d = newDrill(t, testcluster.Options{ThirdRules: true})
+	hold := func(to uint64) client.Command {
+		return client.LedgerCommand(ledger.Hold{To: to, Amount: 7, Timeout: time.Hour}, "")
+	}
+	d.submit(client.LedgerCommand(ledger.Open{Account: 2}, ""))
+	kept = d.submit(hold(2), d.Voters...).Index
+	d.Voters[0].Stop()
+	d.Fill(200, 0)
+	lost, last := map[uint64]bool{}, uint64(0)
+	for range 20 { // The voters' own entries take some indexes.
+		last = d.submit(hold(2)).Index
+		lost[last] = true
+	}
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(d.Voters[0])
+	voters := d.planVoters("d", "e")
+	d.mustFound(d.found(voters...))
+	d.begin(d.Voters[:1], voters...)
+	for admin := d.Client("admin"); !lost[reused]; {
+		if reused = logtest.Must(admin.Submit(d.Context(), hold(1))).Index; reused > last {
+			t.Fatal("no new hold has got a lost one's index")
+		}
+	}
+	return d, kept, reused
+}
+
+func TestTheCommandEndsNoOlderHoldByAnIndexThatALostOneMayHaveHad(t *testing.T) {
+	t.Parallel()
+	d, kept, reused := reuseAHoldsIndex(t)
+	index, eras := fmt.Sprint(reused), d.Client("admin").Trust().History().Eras()
+	for _, args := range [][]string{{"post", index, "7"}, {"void", index}, {"post", index, "7", "--read-in", eras[0].Cluster.String()}} {
+		if out := d.Run(args...); out.Code == 0 || !strings.Contains(out.Stderr, "may be another hold") {
+			t.Fatalf("%v: exit %d, %s", args, out.Code, out.Stderr)
+		}
+	}
+	d.MustRun("post", fmt.Sprint(kept), "7")
+	d.MustRun("post", index, "3", "--read-in", d.Genesis.ID().String())
+	if got := d.balance(d.Voters[0], d.submit(pay(1))); got != 4 {
+		t.Errorf("account 1 has %d", got)
+	}
+}
