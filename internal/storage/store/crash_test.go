@@ -148,6 +148,21 @@ func TestEveryOperationFailsOnce(t *testing.T) {
 	}
 }
 
+// A node closes its store as soon as the disk fails, which can be before the store's watcher has had its turn.
+func TestADiskThatFailsJustBeforeItsStoreClosesRaisesTheAlarm(t *testing.T) {
+	fsys := disk.NewMem()
+	o := newHistory(100, 20).options(fsys)
+	o.Manual = true
+	s := open(t, o)
+	s.Stage([]byte("vote"))
+	fsys.SetHook(func(disk.Op, string) error { return syscall.EIO })
+	testkit.WantError(t, s.Sync(), syscall.EIO)
+	testkit.WantError(t, s.Close(), syscall.EIO)
+	if !hasAlarm(o, "disk_failed") {
+		t.Errorf("the alarms are %v", o.Alarms.List())
+	}
+}
+
 func TestFailedSyncIsFinal(t *testing.T) {
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	s := open(t, h.options(fsys))

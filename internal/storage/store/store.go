@@ -231,6 +231,7 @@ func (s *Store) close() (err error) {
 	s.workers.Wait()
 	if !s.options.ReadOnly {
 		err = s.lastCheckpoint()
+		s.reportFailure() // The failure may be why it closes, before keepWatch has seen it.
 	}
 	return errors.Join(err, s.release())
 }
