@@ -33,6 +33,7 @@ func TestARotationWaitsForANodeThatCannotWriteItsRenewal(t *testing.T) {
 	c.AwaitFailure(exitFailed, []string{"credentials", "rotate-ca", "finish", "--force", "--dir", c.bank, "--timeout", "8s"}, "would not start again: a;")
 	a.Kill()
 	a.Start()
+	defer a.Kill() // Once it has renewed again, an orderly stop would report the file.
 	a.AwaitReady()
 }
 
