@@ -37,7 +37,9 @@ func (a *app) entryCommand() *cobra.Command {
 	}, "INDEX", func(index uint64) readFunc {
 		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			found, err := r.Entry(ctx, index, fresh)
-			if err == nil {
+			if errors.Is(err, client.ErrResultLost) {
+				return a.showWithoutResult(ctx, r, found, receipt)
+			} else if err == nil {
 				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
 			}
 			return err
@@ -45,6 +47,19 @@ func (a *app) entryCommand() *cobra.Command {
 	})
 	addReceiptFlag(command, &receipt)
 	return command
+}
+
+// showWithoutResult is showRecord for an entry whose result is not worth waiting for.
+func (a *app) showWithoutResult(ctx context.Context, r *client.Reader, found client.Found, receiptPath string) error {
+	var saving error
+	if receiptPath != "" {
+		found.Record, saving = saveReceipt(r.Trust(), found.Record, receiptPath)
+	}
+	_, err := a.showRecord(ctx, r, found.Record, &found.Verified, "")
+	if err = errors.Join(saving, err); err != nil {
+		return err
+	}
+	return withExit(exitUnproved, fmt.Errorf("entry %d is saved, but the archive has lost the proof of its result, so it may have been refused", found.Index))
 }
 
 func (a *app) lookupCommand() *cobra.Command {
