@@ -44,7 +44,7 @@ func TestAnEntryUnderAnEarlierCertificateIsCheckedAndHasNoResult(t *testing.T) {
 		return reader.Entry(b.Context(), index, client.Freshness{MinIndex: index + 1})
 	}
 	found, err := read(func(*tallyv1.GetEntryResponse) {})
-	if !errors.Is(err, client.ErrResultLost) || string(found.Entry.Attachment) != "memo" || found.Confirmed || found.Result != nil {
+	if !errors.Is(err, client.ErrNoResult) || string(found.Entry.Attachment) != "memo" || found.Confirmed || found.Result != nil {
 		t.Errorf("got %+v: %v", found, err)
 	}
 	another := logtest.New("another")
@@ -58,7 +58,7 @@ func TestAnEntryUnderAnEarlierCertificateIsCheckedAndHasNoResult(t *testing.T) {
 			m.EarlierCertificate = string(another.Certify(found.Certificate.Tail, 0, 1).Note())
 		},
 	} {
-		if found, err := read(lie); !errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrResultLost) || found.Entry.Command != nil {
+		if found, err := read(lie); !errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrNoResult) || found.Entry.Command != nil {
 			t.Errorf("%s: got %+v: %v", name, found, err)
 		}
 	}

@@ -20,10 +20,16 @@ func (r *reading) severed(ctx context.Context, request *tallyv1.GetEntryRequest)
 	if err == nil {
 		err = r.exposeEntry(ctx, found.Certificate.Size-1)
 	}
+	record := store.Record{Entry: found.Entry}
+	if err == nil && request.GetReplay() {
+		waiting, cancel := context.WithTimeout(ctx, maxWait)
+		defer cancel()
+		record.Result, err = r.Replica.SeveredOutcome(waiting, found)
+	}
 	if err != nil {
 		return nil, failure(err)
 	}
-	entry, err := r.wholeEntry(ctx, index, store.Record{Entry: found.Entry}, request.GetAttachment())
+	entry, err := r.wholeEntry(ctx, index, record, request.GetAttachment())
 	if err != nil {
 		return nil, err
 	}

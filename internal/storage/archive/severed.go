@@ -49,10 +49,11 @@ func (a *Archive) Severed(ctx context.Context, known *verify.History, index uint
 	for _, size := range sizes {
 		s := Severed{Entry: records[0].Entry}
 		if s.Receipt, err = a.receiptBySeal(ctx, size, index); err == nil {
-			err = s.Check(known)
-		}
-		if err == nil {
-			return s, nil
+			if err = s.Check(known); err == nil {
+				return s, nil
+			}
+		} else if !unusable(err) {
+			return Severed{}, err
 		}
 		failure = errors.Join(failure, err)
 	}
@@ -91,7 +92,7 @@ func (a *Archive) receiptBySeal(ctx context.Context, size, index uint64) (verify
 	}
 	r, end, stated := verify.Receipt{Index: index, Certificate: seal.Certificate}, seal.Certificate.Size, seal.nodes(size)
 	if index >= end {
-		return r, fmt.Errorf("the certificate in %s ends before it", name)
+		return r, fmt.Errorf("a certificate past the one in %s: %w", name, ErrMissing)
 	}
 	for _, sibling := range siblingsOf(0, index, end) {
 		hash, err := a.claimedNode(ctx, stated, sibling)

@@ -37,7 +37,8 @@ func TestEntriesThatOnlyAnEarlierCertificateProvesAreServed(t *testing.T) {
 	learner.Start()
 	c.AwaitVoting()
 	admin, memo := c.Client("admin"), []byte("the memo")
-	command := logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 1, Count: 2}, string(memo)))).Index
+	logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 1, Count: 2}, "")))
+	refused := logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 5}, string(memo))))
 	note := logtest.Must(admin.Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true, Attachment: memo})).Index
 	awaitSize(c, learner, note+1)
 	learner.Stop()
@@ -76,19 +77,22 @@ func TestEntriesThatOnlyAnEarlierCertificateProvesAreServed(t *testing.T) {
 		defer reader.Close()
 		return reader.Entry(c.Context(), index, client.Freshness{MinIndex: 4 * archive.PackSize})
 	}
-	awaitServed := func(n *testcluster.Node, onTheWordOf string) {
+	awaitEntry := func(n *testcluster.Node, index uint64, onTheWordOf string, result []byte, want error) {
 		t.Helper()
-		for index, want := range map[uint64]error{command: client.ErrResultLost, note: nil} {
-			c.Await(func() error {
-				found, err := read("admin", n, onTheWordOf != "", index)
-				if !errors.Is(err, want) || !bytes.Equal(found.Entry.Attachment, memo) || found.Result != nil || found.Verified.Unconfirmed != onTheWordOf {
-					return fmt.Errorf("%s serves %q, %+v: %w", n.Name, found.Entry.Attachment, found.Verified, err)
-				}
-				return nil
-			})
-		}
+		c.Await(func() error {
+			found, err := read("admin", n, onTheWordOf != "", index)
+			if !errors.Is(err, want) || !bytes.Equal(found.Entry.Attachment, memo) || !bytes.Equal(found.Result, result) || found.Verified.Unconfirmed != onTheWordOf {
+				return fmt.Errorf("%s serves %q with the result %x, %+v: %w", n.Name, found.Entry.Attachment, found.Result, found.Verified, err)
+			}
+			return nil
+		})
 	}
-	awaitServed(learner, "") // from the log that it has set aside
+	// Only the log that the learner has set aside has them, so the voters cannot replay them.
+	awaitEntry(learner, note, "", nil, nil)
+	awaitEntry(learner, refused.Index, "", nil, client.ErrNoResult)
+	receipt := filepath.Join(t.TempDir(), "receipt.json")
+	c.AwaitFailure(7, []string{"entry", fmt.Sprint(refused.Index), "--node", learner.Address, "--receipt", receipt}, "lost the proof of its result")
+	c.MustFail(7, []string{"verify", receipt}, "is saved; its result is not proved")
 
 	moveFirst := func(back bool) {
 		for _, name := range first {
@@ -100,7 +104,12 @@ func TestEntriesThatOnlyAnEarlierCertificateProvesAreServed(t *testing.T) {
 		}
 	}
 	moveFirst(true)
-	awaitServed(c.Voters[0], "") // by the seal
+	awaitSealed := func() {
+		t.Helper()
+		awaitEntry(c.Voters[0], note, "", nil, nil)
+		awaitEntry(c.Voters[0], refused.Index, "", refused.Result, nil)
+	}
+	awaitSealed()
 	c.Await(func() error {
 		if _, err := read("bob", c.Voters[0], false, note); !errors.Is(err, client.ErrDenied) {
 			return fmt.Errorf("another's entry gives: %w", err)
@@ -119,10 +128,7 @@ func TestEntriesThatOnlyAnEarlierCertificateProvesAreServed(t *testing.T) {
 		}
 		return nil
 	})
-	awaitServed(c.Voters[0], "")
-	receipt := filepath.Join(t.TempDir(), "receipt.json")
-	c.MustFail(7, []string{"entry", fmt.Sprint(command), "--receipt", receipt}, "lost the proof of its result")
-	c.MustFail(7, []string{"verify", receipt}, "is saved; its result is not proved")
+	awaitSealed()
 
 	moveFirst(false)
 	for _, n := range append([]*testcluster.Node{learner}, c.Voters...) { // So none has the head in its memory.
@@ -130,7 +136,7 @@ func TestEntriesThatOnlyAnEarlierCertificateProvesAreServed(t *testing.T) {
 	}
 	startVoters(c.Voters...)
 	learner.Start()
-	awaitServed(learner, learner.Address)
+	awaitEntry(learner, note, learner.Address, nil, nil)
 	if found, err := read("admin", learner, false, note); !errors.Is(err, client.ErrPruned) || found.Entry.Attachment != nil {
 		t.Errorf("one learner and retired keys give %+v: %v", found, err)
 	}

@@ -70,3 +70,18 @@ func (s *Store) severedAside(index uint64) (found []Severed) {
 	})
 	return found
 }
+
+// ReplayArchive is [archive.Archive.Replay]. again says that a failure may pass.
+func (s *Store) ReplayArchive(known *verify.History, at *Anchor, apply archive.Apply) (again bool, _ error) {
+	err := s.askArchive(s.view.Load(), func(ctx context.Context, a *archive.Archive, _ Anchor) error { return a.Replay(ctx, known, at, apply) })
+	return s.HasArchive() && !isLostInArchive(err), err
+}
+
+// Replayed is [archive.Archive.Replayed].
+func (s *Store) Replayed(replayed Anchor, e Severed) (outcome []byte, _ error) {
+	err := s.askArchive(s.view.Load(), func(ctx context.Context, a *archive.Archive, _ Anchor) (err error) {
+		outcome, err = a.Replayed(ctx, replayed, e)
+		return err
+	})
+	return outcome, err
+}
