@@ -58,9 +58,10 @@ func TestASealCountsOnlyWhereANodeHasNoRoots(t *testing.T) {
 		rooted.SetFloor(rooted.Size())
 		testkit.Must(t, retainAWhile(rooted))
 
-		// The first keys, long retired, seal another first pack.
+		// Whoever has the keys seals another first pack.
 		other := &history{Log: logtest.New("retain")}
 		other.Append(logtest.Entry(1 << 20))
+		other.Readmit(1)
 		other.Fill(pack)
 		other.catchUp()
 		forged, _ := other.archived(t)
@@ -68,6 +69,10 @@ func TestASealCountsOnlyWhereANodeHasNoRoots(t *testing.T) {
 		for _, name := range slices.Concat(forged.objects("packs/*/*"), forged.objects("seals/*/*")) {
 			testkit.Must(t, os.Rename(name, filepath.Join(objects.dir, logtest.Must(filepath.Rel(forged.dir, name)))))
 		}
+		rootless := open(t, h.retaining(disk.NewMem(), objects))
+		testkit.Must(t, rootless.Install(h.anchor(4*pack+7), h.Handovers))
+		logtest.Must(rootless.Severed(h.History(), 0))
+
 		fresh := h.retaining(rooted.options.FS, objects)
 		testkit.Must(t, rooted.Close())
 		if found, err := open(t, fresh).Severed(h.History(), 0); err == nil {
