@@ -23,8 +23,17 @@ import (
 // blockPatience is how long after its last block a learner expects that block's confirmation.
 const blockPatience = 500 * time.Millisecond
 
-// shown is the largest verified index that an answer or a receipt of this process has had.
-type shown struct{ size atomic.Uint64 }
+// shown is how far this process has let anybody see.
+type shown struct {
+	size  atomic.Uint64                // the largest verified index that an answer or a receipt has had
+	under atomic.Pointer[replica.View] // the largest view that an answer has been given under
+}
+
+func (s *shown) keep(v *replica.View) {
+	for old := s.under.Load(); (old == nil || old.Size < v.Size) && !s.under.CompareAndSwap(old, v); {
+		old = s.under.Load()
+	}
+}
 
 func (s *shown) raise(to uint64) {
 	for old := s.size.Load(); old < to && !s.size.CompareAndSwap(old, to); {
@@ -39,6 +48,7 @@ func (s *shown) floor(v *replica.View) uint64 {
 
 // verified states the prefix that the reading answers for. No later read is answered from a shorter one.
 func (r reading) verified() *tallyv1.Verified {
+	r.shown.keep(r.view)
 	r.shown.raise(r.size())
 	if r.confirmed != nil {
 		return r.confirmed
@@ -75,6 +85,23 @@ func (s *Server) heldAt(ctx context.Context, newest *replica.View) uint64 {
 	return min(max(c.Size, floor), newest.Size)
 }
 
+// viewBetween is [replica.Replica.ViewBetween]. That forgets old views, but a certificate that was shown serves until the index has passed it.
+func (s *Server) viewBetween(least, most uint64) *replica.View {
+	v := s.Replica.ViewBetween(least, most)
+	if kept := s.shown.under.Load(); kept != nil && max(least, most) <= kept.Size && kept.Size < v.Size {
+		return kept
+	}
+	return v
+}
+
+// timeAt is a log time that a prefix is known to have reached, or zero if the node has forgotten its views.
+func (s *Server) timeAt(size uint64) int64 {
+	if v := s.viewBetween(0, size); v.Size <= size {
+		return v.Time
+	}
+	return 0
+}
+
 // needs is the shortest prefix that the read may be answered from, given the log time of the one at hand.
 func (r reading) needs(least uint64, logTime int64) uint64 {
 	age := time.Duration(r.newest.Time-logTime)*time.Millisecond + max(0, time.Since(time.UnixMilli(r.newest.Time)))
@@ -90,9 +117,8 @@ func (r *reading) exposeLog(ctx context.Context, least uint64) error {
 		return nil
 	}
 	held := r.heldAt(ctx, r.newest)
-	atHand := r.Replica.ViewBetween(0, held)
-	least = r.needs(least, atHand.Time)
-	v := r.Replica.ViewBetween(least, held)
+	least = r.needs(least, r.timeAt(held))
+	v := r.viewBetween(least, held)
 	if least <= held && held < v.Size {
 		return r.exposeWithin(ctx, v, least)
 	}
@@ -102,9 +128,15 @@ func (r *reading) exposeLog(ctx context.Context, least uint64) error {
 // exposeWithin is for a confirmed state that is enough, but ends inside the block v.
 // An answer is simplest at the size of its certificate, so the state's is stated only if the block stays unconfirmed.
 func (r *reading) exposeWithin(ctx context.Context, v *replica.View, least uint64) error {
-	soon, cancel := context.WithTimeout(ctx, blockPatience-max(0, time.Since(time.UnixMilli(v.Time))))
+	due := time.Now().Add(blockPatience - v.Age())
+	soon, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
-	if err := r.exposeView(soon, v); err == nil || framedrpc.IsQuick(ctx) {
+	err := r.exposeView(soon, v)
+	if err == nil || framedrpc.IsQuick(ctx) {
+		return err
+	}
+	// The wait ends early on a node that has halted, and with the call, as when the node stops.
+	if <-soon.Done(); time.Now().Before(due) {
 		return err
 	}
 	return r.exposeOverdue(ctx, v, least)
@@ -120,7 +152,7 @@ func (r *reading) exposeOverdue(ctx context.Context, v *replica.View, least uint
 	if c.Size >= v.Size {
 		r.view, r.confirmed = v, nil
 	} else {
-		r.answerFor(c)
+		r.answerUnder(v, c) // Nobody has waited for a newer certificate of that size either.
 	}
 	return nil
 }
@@ -224,9 +256,12 @@ func (r reading) awaitRows(ctx context.Context, size uint64) (*replica.Confirmed
 }
 
 // answerFor takes the first certificate that covers the state. That is a later one only if the state ends inside a block.
-func (r *reading) answerFor(c *replica.Confirmed) {
-	r.view, r.confirmed = r.Replica.ViewBetween(c.Size, c.Size), &tallyv1.Verified{Index: c.Size, LogTimeMs: c.Time, Root: c.Log[:]}
-	if within := r.Replica.ViewBetween(0, c.Size); within.Size <= c.Size { // A certificate has a later time than its entries.
-		r.confirmed.LogTimeMs = max(c.Time, within.Time)
+func (r *reading) answerFor(c *replica.Confirmed) { r.answerUnder(r.viewBetween(c.Size, c.Size), c) }
+
+func (r *reading) answerUnder(v *replica.View, c *replica.Confirmed) {
+	certified := v.Time // A certificate has a later time than its entries.
+	if v.Size > c.Size {
+		certified = r.timeAt(c.Size)
 	}
+	r.view, r.confirmed = v, &tallyv1.Verified{Index: c.Size, LogTimeMs: max(c.Time, certified), Root: c.Log[:]}
 }

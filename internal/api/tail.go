@@ -75,7 +75,7 @@ func (r reading) awaitMore(ctx context.Context, index uint64, within time.Durati
 		return err == nil
 	}
 	if index >= r.size() { // Its block is held back.
-		return r.awaitShown(ctx, r.Replica.ViewBetween(index+1, index+1)) == nil
+		return r.awaitShown(ctx, r.viewBetween(index+1, index+1)) == nil
 	}
 	if proved, err := r.Replica.Proved(); err == nil {
 		proved.Release()

@@ -201,6 +201,7 @@ func TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog(t *testing
 	if err := s.ask("balance", staleReads["balance"]); err != nil {
 		t.Fatal(err)
 	}
+	s.wantHead(confirmed, s.size()) // It first waits for that block's confirmation.
 	s.answersAllAt(confirmed)
 	if s.ask("last entry", call((*api.Server).GetEntry, &tallyv1.GetEntryRequest{Index: confirmed, Freshness: unproved})) == nil {
 		t.Error("it gave an entry past its verified index")
