@@ -18,7 +18,7 @@ A model listed them as inventory-54 to 75. Models made these changes, and anothe
 | 67 | CI runs fewer packages at once. | Nine run at once, for ten at 9981875a, and three under the race detector, for five. That is on purpose: [CI should fail only for a bug](ci-that-fails-only-for-a-bug.md). The known issue K35 says so. |
 | 68 | The bound on a learner's requests nearly tripled. | It is twice that of 9981875a, since a learner must now read back what it prunes. |
 | 69 | Each kind of near miss had its own two minutes. | All share two minutes again. |
-| 70 | Clusters without notaries had one test in the lab. | The test of skipped syncs runs without them too. The checker's lane `unnotarised` failed once on d98b0265, untraced, and is not in the default run. |
+| 70 | Clusters without notaries had one test in the lab. | The test of skipped syncs runs without them too, and so does CI's lane `unnotarised` of the checker. That failed once on d98b0265: see [tails-1](bugs/tails-1.md). |
 | 71 | The clerk's stories lacked successors and forgotten references. | They have both. **No clock is really slow.** |
 | 72 | Successor drills read unproved answers, and checked no memo. | They count memos. Under rules 1, which give no statement, they still read unproved answers. |
 | 74 | A dial and a `tally release` were dropped. | Both are back. |

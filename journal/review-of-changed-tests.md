@@ -58,3 +58,7 @@ The product's fixes, most new test files, the checker's new traps, CI's settings
 
 The test of two copies counts every issue again, and forks-8 and listed-1 are known issues again, with their old expected failures.
 Nobody else has read the simulator's last narrowing (903500eb), or the change to `FuzzAnOwnerIsANameThatACredentialCanHave`.
+
+Another model, which did not write it, reviewed c2a0d9bc's change to `TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited`. **The old test was wrong, and the new one is as strict.**
+With one of the voters' own entries put at the log's end, the old start failed 5 of 5 runs in under 0.2 s, as it had in CI: the tail rightly gave that entry at once. The new start passed all 5.
+With the fix of [jurors-3](bugs/jurors-3.md) taken out, the new test failed 10 of 10 runs.

@@ -6,6 +6,8 @@
   A refusal that is dropped, after a day or beyond 131,072 of one owner, raises a floor for all that owner's references. `Client.BookAs` sends a try again under its id.
   A new code would have been clearer, but the fifth release cannot decode one.
 - **What it cannot cover.** Two tries with no reference are two payments. A first try whose id is dated after the refusal, by a clock that is ahead by more than the time between the tries, looks like a later one.
+  That is still open, and `TestARefusalEndsAnEarlierTryFromAHostWhoseClockIsAhead` shows it. No small fix was found: the log holds nothing else that tells the two apart,
+  and to displace every id that a fast clock could have made would refuse honest tries after each refusal. A try would have to name the refusal that it follows, which changes the commands.
   "Not booked" is a read, and ends no try. The messages say so.
 - **Tests.** `TestARefusalUnderAReferenceEndsItsEarlierTries`, `TestARefusalThatIsDroppedStillEndsItsEarlierTries`, `TestABookingThatFailsIsNotOKAndItsIDSettlesIt`.
 - **Cost.** 32 bytes and two index entries for each refusal. A sender whose clock is slow must wait that long, at most a minute, before it tries a refused reference again.
