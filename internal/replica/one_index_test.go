@@ -224,7 +224,7 @@ func (c interrupted) Value(key any) any {
 
 // attestInsideABlock has the learner's confirmed state end inside its last block, and returns the size of that state.
 func (s *serving) attestInsideABlock() (confirmed uint64) {
-	s.learner.cutOff = true
+	s.learner.cut(true)
 	s.pay()
 	confirmed = s.size()
 	s.attest()
