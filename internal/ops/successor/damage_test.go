@@ -43,11 +43,29 @@ func TestASuccessorTakesEachEntryFromASurvivorThatHasItWhole(t *testing.T) {
 	d.mustKeep(payment, kept.Index, 512, voters[0], voters[1], a, learner)
 }
 
+// payAndStopTheLearner returns what damages that payment on the first voter, once that has ended.
+// It spoils each copy that the voter's log may use, and nothing past the learner's end, where only a late resend can lie.
+func (d *drill) payAndStopTheLearner(amount int64) (rot func()) {
+	const memo = "rots on the voter"
+	a, learner := d.Voters[0], d.Learners[0]
+	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: amount}, memo), a)
+	next := client.Command{ID: client.NewID(), Opaque: true, Data: []byte("the learner has this too")}
+	d.submit(next, a, learner)
+	learner.Stop()
+	return func() {
+		file, raw := logFile(a)
+		shared := raw[:bytes.Index(raw, next.ID[:])]
+		if !bytes.Contains(shared, []byte(memo)) {
+			d.t.Fatalf("%s lacks the memo", file)
+		}
+		copy(shared, bytes.ReplaceAll(shared, []byte(memo), []byte("s"+memo[1:])))
+		testkit.Must(d.t, os.WriteFile(file, raw, 0o600))
+	}
+}
+
 // rotBehindAPayment ends the voters after a payment that the learner lacks, and damages an earlier entry on the first of them.
 func (d *drill) rotBehindAPayment(end func(*testcluster.Node)) (payment client.Command, index uint64) {
-	const memo = "rots on the voter"
-	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, memo), d.Learners[0])
-	d.Learners[0].Stop()
+	rot := d.payAndStopTheLearner(1)
 	payment = pay(500)
 	index = d.submit(payment, d.Voters[0]).Index
 	d.Await(func() error { // The other two may have certified it without this one's vote.
@@ -59,7 +77,7 @@ func (d *drill) rotBehindAPayment(end func(*testcluster.Node)) (payment client.C
 	for _, n := range d.Voters {
 		end(n)
 	}
-	spoil(d.t, filepath.Join(d.Voters[0].DataDir, "log", "*.seg"), []byte(memo), 0)
+	rot()
 	return payment, index
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -171,18 +172,24 @@ func TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo(t *testing.T) {
 	}
 }
 
-// spoil flips a bit in the one file of a pattern that has a text, at an offset from that text.
+// spoil flips a bit at an offset from each copy of a text in some files. A voter has two of a command that was resent, and its log uses either.
 func spoil(t *testing.T, pattern string, text []byte, offset int) {
 	t.Helper()
+	found := false
 	for _, name := range logtest.Must(filepath.Glob(pattern)) {
 		raw := logtest.Must(os.ReadFile(name))
-		if at := bytes.Index(raw, text); at >= 0 {
-			raw[at+offset] ^= 1
+		copies := regexp.MustCompile(regexp.QuoteMeta(string(text))).FindAllIndex(raw, -1)
+		for _, at := range copies {
+			raw[at[0]+offset] ^= 1
+		}
+		if len(copies) > 0 {
+			found = true
 			testkit.Must(t, os.WriteFile(name, raw, 0o600))
-			return
 		}
 	}
-	t.Fatalf("nothing in %s has %q", pattern, text)
+	if !found {
+		t.Fatalf("nothing in %s has %q", pattern, text)
+	}
 }
 
 func TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp(t *testing.T) {

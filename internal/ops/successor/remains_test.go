@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"tally/client"
 	"tally/internal/base/jsonfile"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
@@ -18,7 +17,6 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
-	"tally/ledger"
 )
 
 // logFile is the only one of a short log.
@@ -45,11 +43,9 @@ func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Learners: 1})
 	a, learner, voters := d.Voters[0], d.Learners[0], d.planVoters("d", "e")
-	const memo = "rots on the voter"
-	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 100}, memo), a, learner)
-	learner.Stop()
+	rot := d.payAndStopTheLearner(100)
 	payment, index, paid := d.loseAsItSigns()
-	spoil(t, filepath.Join(a.DataDir, "log", "*.seg"), []byte(memo), 0)
+	rot()
 	d.fence(a, learner)
 
 	// A learner that is far past the cut is the source, and its file has only the ids of the entries between.
