@@ -36,7 +36,7 @@ const (
 // question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
 type question func(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error)
 
-// inquire calls some learners, its peers and their notaries, at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
+// inquire calls some learners, its peers and each seat's notary, at the start, and for as long as the log stands, until ctx ends. A retired voter may know the
 // address of no sitting one, and could go on with a peer that went back to a snapshot. It sends on the memberships that retire it.
 func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 	var calls sync.WaitGroup
@@ -46,6 +46,9 @@ func (n *node) inquire(ctx context.Context, notices chan<- *verify.History) {
 			for _, ask := range []question{n.askAsVoter, n.askAsStranger} {
 				calls.Go(func() { n.hearOut(ctx, ask, address, notices) })
 			}
+		}
+		if own := n.notary.notaries.Load(); own != nil {
+			calls.Go(func() { n.hearOut(ctx, n.askForHandovers, own.inUse().Status().Address, notices) })
 		}
 		notaries := appointment.Logged(n.replica.Facts())
 		for _, seat := range n.replica.Trust().History().Membership().Seats {

@@ -40,6 +40,11 @@ func (n *node) askPeersNotary(ctx context.Context, address string, alive func())
 			n.showRegister()
 		}
 	})
+	return n.askForHandovers(ctx, address, alive)
+}
+
+// askForHandovers is also for the voter's own notary. One that was replaced still vouches for this disk, but may have heard that its epoch is over.
+func (n *node) askForHandovers(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
 	certificate, history, err := enrol.AskMemberships(ctx, n.dialListening(alive), address, n.replica.Trust().History())
 	if err == nil {
 		n.register.Depose("", admin.Testimony(certificate, history, 0))

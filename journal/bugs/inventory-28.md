@@ -15,4 +15,37 @@ A notary's return after 2 s of standstill starts the wait for witnesses, as a pe
 **Cost.** Up to 2 s more when two notaries return together. Four more calls by each voter every 0.7 s while the log stands. A notary that lies can now stop other voters than its own.
 
 **What is left.** Two such voters that reach no witness are still a whole old quorum. A model reviewer found that missing from the known issues, and the expected failure
-`TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone` shows the fork. Left to try: two voters whose notaries were silent together wait for a word from the third seat.
+`TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone` shows the fork.
+
+## Three more attempts
+
+A model made these, on real processes. Each run has the steps of that expected failure, but for what its row says.
+
+| attempt | result |
+|---|---|
+| Two voters wait for the third seat after a long silence of their notaries, or a restart. It was built in `Guard.Waits`, and taken out. | It stops that run's fork. But two true voters then stand too, if the third is lost during the outage, and 2 of 500 seeds of `notarised-sitting` never recover. And the log still forks after `tally resume --without c`: c comes back, knows nothing, and ends the wait. |
+| The old notaries are revoked through the log straight after the resume, as the command itself could do. This was done by hand. | The log still forks. They are off when it is logged, and the voters' copies are from before it. |
+| The old notaries run beside the cluster for a while, and later only their own voters reach them. | It forked, though both notaries knew better. **This is fixed.** |
+
+**The fix.** A notary learns handovers from the same answers that would bring it a revocation, but a voter asked only its peers' notaries for them. It now asks its own too.
+`TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter` failed without that. The cost is one more call at a start, and every 0.7 s while the log stands.
+
+**What a revocation would add.** A handover must come within the wait for witnesses, whereas a notary that knows of its revocation answers nobody.
+So `tally resume` could still narrow the fault by revoking, where the old notary hears of it and its voters' questions are late. That was not built.
+
+## Why no rule ends it
+
+Take two runs. In both, the notaries of a and b fall silent, and later come back with their true records.
+
+1. Meanwhile a and b were paused, and c was lost or away. Nothing was saved.
+2. Meanwhile an operator replaced those notaries and an entry was saved. Then a and b went back to the moment of the pause.
+
+The resume could write nothing to the old notaries, since it exists for when they are lost. The snapshots erase what it wrote to a and b. So if nothing else that it wrote to is in reach,
+a, b, their notaries and a client that saw nothing of it have the same state and get the same messages in both runs. Clocks show the same gap. Whatever goes on in the first forks in the second.
+
+The first run must go on: it has one voter away and no data lost, and "Two notaries are down" promises to wait only for one of them. It was run, and gives a receipt today.
+To wait for any further party, or for a lease's renewal, stops it whenever that party is down. With `--without c`, even all six processes see the same in both runs.
+Disks in place of memory change nothing: the first run is then two reboots beside notaries that were cut off, and a third voter that lost its data.
+
+So a system can have only two of these: it replaces two lost notaries, it goes on when two silent ones return, and it never forks after such a restore.
+No other model has yet tried to refute this, so it stays a known issue.

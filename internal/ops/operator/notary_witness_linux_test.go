@@ -251,6 +251,42 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 	}
 }
 
+// Each old notary has run beside the cluster since, and comes back at an address that only its own voter knows.
+func TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old, two := c.Notaries[:2], c.Voters[:2]
+	each(old, (*testcluster.Node).Kill)
+	each(two, (*testcluster.Node).Stop)
+	goBack := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory()}
+	each(two, start)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun("status", "--wait")
+	epoch := mustSave(t, c, "pay Alice").Certificate.Epoch
+	first, err := verify.NewHistory(c.Genesis)
+	testkit.Must(t, err)
+	for _, n := range old {
+		n.Start()
+		c.Await(func() error {
+			_, history, err := enrol.AskMemberships(c.Context(), nil, n.Address, first)
+			if err == nil && history.Membership().Epoch < epoch {
+				return errors.New(n.Name + " has not heard of the new keys")
+			}
+			return err
+		})
+	}
+	each(old, (*testcluster.Node).Stop)
+	each(slices.Concat(c.Voters, c.Notaries[2:3]), (*testcluster.Node).Kill)
+	for i, n := range old {
+		goBack[i]()
+		n.Address = c.PlanVoter("elsewhere-" + n.Name).Address
+		n.Start("--address", n.Address)
+		n.AwaitReady()
+		appoint(t, two[i], n)
+	}
+	mustBeFoundOut(t, c, two, old[0], func() { each(two, start) })
+}
+
 func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
 	t.Parallel()
 	mustStopTwoRevokedVoters(t, func(_ *testcluster.Cluster, sound *testcluster.Node) { sound.Start() })
@@ -295,15 +331,21 @@ func mustStopTwoRevokedVoters(t *testing.T, startSound func(*testcluster.Cluster
 	}
 	startSound(c, sound)
 	sound.AwaitReady()
+	mustBeFoundOut(t, c, two, old[0], func() { each(slices.Concat(old, two), start) })
+}
+
+// mustBeFoundOut demands that two voters that have gone back certify nothing, which the notary of one would keep.
+func mustBeFoundOut(t *testing.T, c *testcluster.Cluster, two []*testcluster.Node, notary *testcluster.Node, bringBack func()) {
+	t.Helper()
 	returned := time.Now().UnixMilli()
-	each(slices.Concat(old, two), start)
+	bringBack()
 	c.Await(func() error {
 		if logs := two[0].Log() + two[1].Log(); !strings.Contains(logs, "has gone back to a snapshot") && !strings.Contains(logs, "retired") {
 			return errors.New("both pass for current")
 		}
 		return nil
 	})
-	if newest, err := verify.ParseCertificate(old[0].Status().GetNotary().GetCertificate()); err != nil || newest.Time > returned {
+	if newest, err := verify.ParseCertificate(notary.Status().GetNotary().GetCertificate()); err != nil || newest.Time > returned {
 		t.Errorf("they have certified a second history meanwhile: %v", err)
 	}
 }
