@@ -192,9 +192,6 @@ func (b *book) runLine(submitter string, l RunLine) Result {
 		return Result{Code: OutOfTurn, Done: done}
 	}
 	result := b.bookRunLine(x, l.Command)
-	if _, under := Unwrap(l.Command); under.Text != "" && (result.Code == Overlap || result.Code == Full) {
-		b.keepRefusal(submitter, b.referenceKey(submitter, under.Text))
-	}
 	result.Done = l.Turn
 	r = b.batches.Write(x.lines.batch)
 	r.setU32(batchDoneAt, l.Turn)

@@ -20,7 +20,7 @@ const MaxResult = 4096
 const OverlongResult = "tally: the result was too long to keep: "
 
 // DeniedResult is the result of a command that was logged after its submitter's last key was revoked.
-// The state machine never gets that command. The ledger gives its own code for a denial instead.
+// The state machine never gets that command. The ledger is told of it, and gives its own code for a denial instead.
 const DeniedResult = "tally: denied, since the submitter has no listed key"
 
 // Machine is a deterministic state machine.

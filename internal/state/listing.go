@@ -88,12 +88,19 @@ func (s *submitters) find(name string) *submitter {
 	return s.last
 }
 
-// denier is a state machine that has a result of its own for a command that it never gets.
-type denier interface{ Denial() []byte }
+// denier is a state machine that has a result of its own for a command that it must not carry out.
+type denier interface {
+	Deny(step *machine.Step, submitter string, command []byte) []byte
+}
 
-func denialOf(m machine.Machine) []byte {
-	if d, ok := m.(denier); ok {
-		return d.Denial()
+// deny tells the machine of a denial, which its sender will take for a refusal. Where the name still has a key, the sender may be its holder.
+func (a *Applier) deny(owner string, e verify.Entry) []byte {
+	d, ok := a.machine.(denier)
+	if !ok {
+		return []byte(machine.DeniedResult)
 	}
-	return []byte(machine.DeniedResult)
+	if a.step.IDTime = e.ID.Time(); !a.submitters.lookUp(a.facts, e.Submitter).hasKey {
+		a.step.IDTime = min(a.step.IDTime, a.time) // An id that is dated ahead must not hold up the owner's later tries.
+	}
+	return d.Deny(&a.step, owner, e.Command)
 }

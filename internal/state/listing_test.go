@@ -1,11 +1,13 @@
 package state_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 
 	"tally/internal/state"
 	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
 )
@@ -31,6 +33,29 @@ func TestACommandIsDeniedUnlessItsNameHasAListedKey(t *testing.T) {
 		set("bank+tills", keyless)
 		want("bank+tills", machine.DeniedResult)
 		want("bank+payroll", "bank")
+	}
+}
+
+func TestADeniedTryEndsTheEarlierOnesAndARevokedNameHoldsUpNoLaterOne(t *testing.T) {
+	const now = 1_800_000_000_000
+	for row, ended := range map[string]int64{`{"keys": [{}], "doubt": {"after": 1}}`: now + 5000, `{"keys": []}`: now} {
+		l := &log{Applier: state.NewApplier(ledger.New("mint"))}
+		l.amend(l.Facts().UpgradeTo(verify.FifthRules, 5, now, verify.Hash{1})...)
+		l.amend(state.BeginListing(), l.Facts().Get(verify.FactHolder, "ann").Set([]byte(`{"keys": [{}]}`)),
+			l.Facts().Get(verify.FactHolder, "ann+till").Set([]byte(row)))
+		try := func(name string, time int64, want ledger.Code) {
+			t.Helper()
+			e := verify.Entry{Kind: verify.KindCommand, Submitter: name}
+			e.Command = ledger.Referenced{Reference: ledger.Reference{Text: "R"}, Command: ledger.Open{Account: 7}}.Encode()
+			binary.BigEndian.PutUint64(e.ID[:], uint64(time)<<16|0x7000)
+			e.ID[8] = 0x80
+			if got := logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(9, e))))); got.Code != want {
+				t.Errorf("with the row %s, a try of %s at %+d ms is %v, not %v", row, name, time-now, got.Code, want)
+			}
+		}
+		try("ann+till", now+5000, ledger.Denied)
+		try("ann", ended, ledger.Displaced)
+		try("ann", ended+1, ledger.OK)
 	}
 }
 

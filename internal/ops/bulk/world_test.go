@@ -26,6 +26,7 @@ type world struct {
 	t *testing.T
 
 	receipts, memos sync.Map
+	idsBehind       time.Duration // the log's time, or zero for ids that the ledger does not see
 
 	mu      sync.Mutex
 	ledger  *ledger.Ledger
@@ -106,6 +107,9 @@ func (w *world) apply(data []byte) (client.Receipt, ledger.Code) {
 	w.record(func(w *world) { w.apply(data) })
 	w.now = w.now.Add(time.Millisecond)
 	step := machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}
+	if w.idsBehind != 0 {
+		step.IDTime = w.now.Add(-w.idsBehind).UnixMilli()
+	}
 	raw := append([]byte(nil), w.ledger.Execute(&step, user, data)...)
 	w.log = append(w.log, data)
 	result, _ := ledger.ParseResult(raw)

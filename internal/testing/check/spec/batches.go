@@ -187,9 +187,6 @@ func (l *Ledger) runLine(c Command) Code {
 	b.done, l.done = c.Turn.Number, c.Turn.Number
 	paid := l.asPaid(c)
 	code := l.lineInTurn(b, c)
-	if c.Under != nil && (code == overlap || code == full) {
-		l.keepRefusal(c)
-	}
 	if code != OK && code != Duplicate {
 		return code
 	}

@@ -222,6 +222,7 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 			l.noteByHand(paid)
 		}
 	}
+	l.keepRefusal(c, code)
 	switch {
 	case !c.Plain:
 		result := codec{out: []byte{2, byte(code)}}

@@ -71,15 +71,11 @@ func (l *Ledger) referenced(c Command) Code {
 	if c.Under == nil {
 		return l.execute(c)
 	}
-	code := l.once(c)
-	if !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced}, code) {
-		l.keepRefusal(c)
-	}
-	return code
+	return l.once(c)
 }
 
-func (l *Ledger) keepRefusal(c Command) {
-	if l.version >= 5 {
+func (l *Ledger) keepRefusal(c Command, code Code) {
+	if l.version >= 5 && c.Under != nil && c.Under.Text != "" && !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced, outOfTurn}, code) {
 		refused := l.meet(l.submitter).refused
 		refused[c.Under.Text] = max(refused[c.Under.Text], l.idTime+1, min(l.time, l.idTime+60_000))
 	}
