@@ -1,6 +1,10 @@
 package ledger
 
-import "bytes"
+import (
+	"bytes"
+
+	"tally/verify"
+)
 
 // The second release's tally bulk keeps its progress on the sender's machine. All that the ledger sees of one of its
 // files is the claim that comes first: a plain open of an empty account, whose number is at least firstClaim.
@@ -35,7 +39,7 @@ func NameOwner(command []byte, submitter string) []byte {
 	}
 	parsed, _ := ParseCommand(command)
 	if o, isOpen := parsed.(Open); isOpen && o.couldClaimFile() {
-		o.Owner = submitter
+		o.Owner = verify.Owner(submitter)
 		return o.Encode()
 	}
 	return command

@@ -19,6 +19,7 @@ import (
 
 	"tally/client"
 	"tally/server"
+	"tally/verify"
 )
 
 func main() {
@@ -41,7 +42,7 @@ func run(ctx context.Context, args []string) error {
 		return server.Run(ctx, server.Config{Settings: settings, MachineName: "registry", Machine: NewRegistry})
 	case len(args) == 4 && args[0] == "give":
 		return asUser(ctx, args[1], func(ctx context.Context, c *client.Client) error {
-			return give(ctx, c, Command{Asset: args[2], To: args[3]})
+			return give(ctx, c, Command{Asset: args[2], To: verify.Owner(args[3])}) // A machine sees no name with a +.
 		})
 	case len(args) == 3 && args[0] == "holder":
 		return asUser(ctx, args[1], func(ctx context.Context, c *client.Client) error {
@@ -74,15 +75,19 @@ func asUser(ctx context.Context, dir string, do func(context.Context, *client.Cl
 	return do(ctx, c)
 }
 
-// give prints the result only once two voters agree on it.
+// give prints the result only once two voters agree on it. A refusal is saved like any result, so Submit gives no error for it.
 func give(ctx context.Context, c *client.Client, command Command) error {
 	data, err := json.Marshal(command)
 	if err != nil {
 		return err
 	}
 	receipt, err := c.Submit(ctx, client.Command{ID: client.NewID(), Data: data, Confirm: true})
-	if err == nil {
-		fmt.Printf("%s\n", receipt.Result)
+	if err != nil {
+		return err
 	}
-	return err
+	if string(receipt.Result) != accepted {
+		return fmt.Errorf("refused: %s", receipt.Result)
+	}
+	fmt.Println(accepted)
+	return nil
 }

@@ -17,6 +17,9 @@ type Command struct {
 // maxName keeps the state, and so each snapshot, small.
 const maxName = 64
 
+// accepted is the one result that is no refusal.
+const accepted = "ok"
+
 // Registry records who holds each asset. The issuer registers assets, and only an asset's holder may hand it on.
 type Registry struct {
 	issuer  string
@@ -43,7 +46,7 @@ func (r *Registry) Apply(_ uint64, submitter string, command []byte) []byte {
 		return []byte("denied")
 	}
 	r.holders[c.Asset] = c.To
-	return []byte("ok")
+	return []byte(accepted)
 }
 
 // Query takes an asset's name and gives its holder's, to that holder or to a reader of everything.

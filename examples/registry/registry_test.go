@@ -99,18 +99,22 @@ func TestRegistryRunsFromAModuleOutsideTheCheckout(t *testing.T) {
 	for _, voter := range plan.Voters {
 		serve(t, program, site.NodeDir(dir, voter.Name))
 	}
-	for _, step := range []struct{ line, want string }{
-		{"give admin bond ann", "ok"},
-		{"give bob bond bob", "denied"},
-		{"give ann bond bob", "ok"},
-		{"holder bob bond", `"bob"`},
-		{"holder admin bond", `"bob"`},
-		{"holder ann bond", "another client holds that asset"},
+	for _, step := range []struct {
+		line, want string
+		fails      bool
+	}{
+		{"give admin bond ann", "ok", false},
+		{"give bob bond bob", "denied", true},
+		{"give ann bond bob", "ok", false},
+		{"give bob bond bob+desk", "ok", false},
+		{"holder bob bond", `"bob"`, false},
+		{"holder admin bond", `"bob"`, false},
+		{"holder ann bond", "another client holds that asset", true},
 	} {
 		args := strings.Fields(step.line)
 		args[1] = site.UserDir(dir, args[1])
-		if out, _ := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); !strings.HasSuffix(string(out), step.want+"\n") {
-			t.Fatalf("registry %s: got %q, want %q", step.line, out, step.want)
+		if out, err := exec.CommandContext(t.Context(), program, args...).CombinedOutput(); !strings.HasSuffix(string(out), step.want+"\n") || (err != nil) != step.fails {
+			t.Fatalf("registry %s: got %q and %v, want %q", step.line, out, err, step.want)
 		}
 	}
 }

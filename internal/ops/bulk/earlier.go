@@ -100,12 +100,13 @@ func (j *Job) findTrace(ctx context.Context, key ledger.Digest, claim []byte, pa
 	}
 	ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
 	defer cancel()
-	sum := sha256.Sum256(append(claim, j.Cluster.Name()...))
+	owner := verify.Owner(j.Cluster.Name())
+	sum := sha256.Sum256(append(claim, owner...))
 	account, err := j.Cluster.Balance(ctx, binary.BigEndian.Uint64(sum[:])|1<<63, j.fresh)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
 		return false, nil
 	}
-	return err == nil && account.Owner == j.Cluster.Name(), err
+	return err == nil && account.Owner == owner, err
 }
 
 // attemptRow reads the row of this file's first attempt under a name or none, or of a retry of the lines that the one before refused.

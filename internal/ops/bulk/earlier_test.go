@@ -24,19 +24,24 @@ func TestAFileThatWentByIDsIsNotPaidAgain(t *testing.T) {
 	w.must(ledger.Open{Account: claim}, pay(1, 2, 7))
 	w.begin(newest, nil)
 	j := w.job("rent", "1,2,7")
-	j.Cluster = admin{w}
-	w.want(j, "by an earlier release", "histories show", "add --waive-before")
+	for _, name := range []string{"admin+payroll", "admin"} {
+		j.Cluster = admin{w, name}
+		w.want(j, "by an earlier release", "histories show", "add --waive-before")
+	}
 	w.wantPaid(2, 7)
 	w.want(w.waiving(j), "ok, 1 booked")
 }
 
-type admin struct{ *world }
+type admin struct {
+	*world
+	credential string
+}
 
-func (admin) Name() string { return "admin" }
+func (a admin) Name() string { return a.credential }
 
 func (a admin) Balance(ctx context.Context, account uint64, fresh client.Freshness) (client.Balance, error) {
 	b, err := a.world.Balance(ctx, account, fresh)
-	b.Owner = a.Name()
+	b.Owner = "admin"
 	return b, err
 }
 

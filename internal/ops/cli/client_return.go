@@ -93,7 +93,7 @@ func (a *app) paymentUnder(ctx context.Context, r *client.Reader, account uint64
 			return none, err
 		}
 		for _, m := range page.Movements {
-			if payment, returnable := m.Payment(); returnable && payment.Submitter == submitter && payment.Reference.Text == text {
+			if payment, returnable := m.Payment(); returnable && payment.Submitter == verify.Owner(submitter) && payment.Reference.Text == text {
 				return payment, nil
 			}
 		}

@@ -138,7 +138,7 @@ func receiptOfReference(cl *client.Client, c client.Command, path string) (clien
 	}
 	r := records[0]
 	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
-	return r, err == nil && result.Code.Booked() && r.Entry.Submitter == cl.Name() && referenceOf(r.Entry.Command) == reference
+	return r, err == nil && result.Code.Booked() && verify.Owner(r.Entry.Submitter) == verify.Owner(cl.Name()) && referenceOf(r.Entry.Command) == reference
 }
 
 // expiredAtOnce explains the expiry of an id that this process has made. It wraps nothing, since "not found" would exit as a refusal does.
