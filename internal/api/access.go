@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
@@ -62,6 +63,9 @@ func admit(ctx context.Context, roles pki.Roles) (machine.Caller, error) {
 func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r reading, err error) {
 	if r.caller, err = admit(ctx, roles); err != nil {
 		return r, err
+	}
+	if s.Replica.AwaitsContinuity() && framedrpc.IsQuick(ctx) {
+		return r, framedrpc.ErrWouldWait
 	}
 	s.reads.Add(1)
 	r.store = s.store.For(ctx)

@@ -80,9 +80,20 @@ func (s *instance) replayIfPassedOver() {
 	}
 }
 
+// unmatched is the state, if a read of the view must wait for its first matching hash.
+func (r *Replica) unmatched(v *View) *instance {
+	if s := r.state.Load(); v.exposed && s != nil && !s.continuity.shown() {
+		return s
+	}
+	return nil
+}
+
+// AwaitsContinuity reports whether even a read that asks for no freshness would now wait in Fresh.
+func (r *Replica) AwaitsContinuity() bool { return r.unmatched(r.View()) != nil }
+
 // awaitContinuity spares a read the refusal in the moment between a node's first barrier and its first matching hash.
 func (r *Replica) awaitContinuity(ctx context.Context, v *View) {
-	if s := r.state.Load(); v.exposed && s != nil && !s.continuity.shown() {
+	if s := r.unmatched(v); s != nil {
 		select {
 		case <-s.continuity.known:
 		case <-time.After(matchPatience):

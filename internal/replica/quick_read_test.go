@@ -1,0 +1,59 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tally/internal/api"
+	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
+	"tally/ledger"
+	"tally/machine"
+)
+
+// inLine is the context of a call that runs on its connection's own goroutine.
+type inLine struct{ context.Context }
+
+func (c inLine) Value(key any) any {
+	if strings.HasPrefix(fmt.Sprintf("%T", key), "framedrpc.") {
+		return true
+	}
+	return c.Context.Value(key)
+}
+
+// neverHashed is a machine whose hashes take until the test ends.
+type neverHashed struct {
+	machine.Machine
+	end <-chan struct{}
+}
+
+type neverHashedSnapshot struct {
+	machine.Snapshot
+	end <-chan struct{}
+}
+
+func (m neverHashed) Snapshot() machine.Snapshot {
+	return neverHashedSnapshot{m.Machine.Snapshot(), m.end}
+}
+
+func (s neverHashedSnapshot) Digests() []machine.Digest {
+	<-s.end
+	return s.Snapshot.Digests()
+}
+
+// Such waits would add up, and the connection would notice no stop meanwhile.
+func TestAReadDoesNotWaitInLineForTheFirstMatchingHash(t *testing.T) {
+	w := newWorld(t)
+	w.busyLog(w.voters())
+	n := w.add("learner", func(n *node) {
+		n.cfg.Machine = func(issuer string) machine.Machine { return neverHashed{ledger.New(issuer), t.Context().Done()} }
+	})
+	w.until("it waits for a matching hash", n.AwaitsContinuity)
+	ctx := inLine{pki.WithIdentity(t.Context(), pki.Identity{Name: "auditor", Roles: pki.Reader})}
+	if _, err := staleReads["balance"](ctx, api.New(api.Config{Replica: n.Replica})); !errors.Is(err, framedrpc.ErrWouldWait) {
+		t.Errorf("it got %v", err)
+	}
+}
