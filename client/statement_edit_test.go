@@ -140,7 +140,12 @@ func TestNoEditedStatementVerifies(t *testing.T) {
 
 func TestAStatementSavesNoneOfANodesWord(t *testing.T) {
 	b := startBank(t)
+	var spared atomic.Bool
 	invent := func(account *tallyv1.Account, state *tallyv1.StateProof, verified *tallyv1.Verified) {
+		if state.GetSize() == verified.GetIndex() { // No entry could have changed the account since, so the client would refuse the answer.
+			spared.Store(true)
+			return
+		}
 		account.Balance, account.Last, verified.LogTimeMs = 9_000_000, state.GetSize(), 1
 	}
 	l := &liar{edit: func(m proto.Message) {
@@ -151,7 +156,14 @@ func TestAStatementSavesNoneOfANodesWord(t *testing.T) {
 			invent(m.GetAccount(), m.GetState(), m.GetVerified())
 		}
 	}}
-	text := b.savedStatement(readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address))
+	lied := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address)
+	var text []byte
+	b.Await(func() error {
+		if text = b.savedStatement(lied); spared.Swap(false) {
+			return errors.New("the node's index is that of its state hash, which leaves no room for the lie")
+		}
+		return nil
+	})
 	if _, err := client.CheckStatement(b.Genesis, bytes.NewReader(text), nil); err != nil || bytes.Contains(text, []byte("9000000")) {
 		t.Errorf("the file has the node's word, or does not verify: %v", err)
 	}

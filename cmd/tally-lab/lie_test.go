@@ -18,14 +18,22 @@ const lyingRelays = `{"duration": "6s", "patience": "4s", "learners": 4, "load":
 func TestLearnersThatIgnoreSignaturesFailALie(t *testing.T) {
 	t.Parallel()
 	replace := map[string]string{}
-	for _, file := range []string{"verify/certificate.go", "internal/feed/stripe/seal.go"} {
+	plant := func(file string, edits ...[2]string) {
 		source := logtest.Must(filepath.Abs("../../" + file))
-		planted := strings.Replace(string(logtest.Must(os.ReadFile(source))), "!ed25519.Verify(", `os.Args[1] != "learner" && !ed25519.Verify(`, 1)
-		replace[source] = write(t, filepath.Base(file), strings.Replace(planted, "import (", "import (\n\t\"os\"", 1))
+		text := string(logtest.Must(os.ReadFile(source)))
+		for _, edit := range edits {
+			if !strings.Contains(text, edit[0]) {
+				t.Fatalf("%s no longer has %q, where the bug is planted", file, edit[0])
+			}
+			text = strings.Replace(text, edit[0], edit[1], 1)
+		}
+		replace[source] = write(t, filepath.Base(file), text)
+	}
+	for _, file := range []string{"verify/certificate.go", "internal/feed/stripe/seal.go"} {
+		plant(file, [2]string{"!ed25519.Verify(", `os.Args[1] != "learner" && !ed25519.Verify(`}, [2]string{"import (", "import (\n\t\"os\""})
 	}
 	// A balance comes with the certificate of what two voters have attested, which is never the forged one. So have it take the newest.
-	gate := logtest.Must(filepath.Abs("../../internal/api/exposed.go"))
-	replace[gate] = write(t, "exposed.go", strings.Replace(string(logtest.Must(os.ReadFile(gate))), "r.Replica.ViewBetween(c.Size, c.Size)", "r.newest", 1))
+	plant("internal/api/exposed.go", [2]string{"r.viewBetween(c.Size, c.Size)", "r.newest"})
 	overlay := write(t, "overlay.json", string(logtest.Must(json.Marshal(map[string]any{"Replace": replace}))))
 	report := reportOf(t, 1, "run", write(t, "scenario.json", lyingRelays), "--dir", t.TempDir(), "--tally", build(t, "-overlay", overlay))
 	if !slices.ContainsFunc(report.Violations, func(v record.Violation) bool { return v.Promise == record.NeverWrong }) {

@@ -225,12 +225,16 @@ func (c interrupted) Value(key any) any {
 // attestInsideABlock has the learner's confirmed state end inside its last block, and returns the size of that state.
 func (s *serving) attestInsideABlock() (confirmed uint64) {
 	s.learner.cut(true)
+	had := len(s.log.Blocks)
 	s.pay()
 	confirmed = s.size()
 	s.attest()
 	s.pay()
-	last := s.log.Blocks[len(s.log.Blocks)-2:] // The feed leaves out the certificate between them.
-	logtest.Must(s.learner.Accept(verify.Block{First: last[0].First, Runs: slices.Concat(last[0].Runs, last[1].Runs), Certificate: last[1].Certificate, Order: last[1].Order}, nil))
+	joined := verify.Block{First: s.log.Blocks[had].First}
+	for _, b := range s.log.Blocks[had:] { // The feed leaves out the certificates between them. A voter's own entry may have made a third.
+		joined.Runs, joined.Certificate, joined.Order = slices.Concat(joined.Runs, b.Runs), b.Certificate, b.Order
+	}
+	logtest.Must(s.learner.Accept(joined, nil))
 	logtest.Must(s.learner.ConfirmedRows(s.t.Context(), confirmed)).Release()
 	return confirmed
 }
