@@ -108,8 +108,6 @@ func asking[T any](r *Reader, d demand, q question[T]) reading[reply[T]] {
 	})
 }
 
-var errNeedsVoters = errors.New("so it takes two voters")
-
 // confirm replaces an answer that is not proved by that of two voters.
 func confirm[T any](ctx context.Context, r *Reader, said reply[T], q question[T]) (reply[T], error) {
 	ctx, cancel := r.timeForVoters(ctx)
@@ -119,7 +117,7 @@ func confirm[T any](ctx context.Context, r *Reader, said reply[T], q question[T]
 	}
 	agreed, err := askTwoVoters(ctx, r, said.asked, q)
 	if err != nil && !settled(err) {
-		err = fmt.Errorf("no proof covers %s, %w: %w", said.open.what, errNeedsVoters, err)
+		err = fmt.Errorf("no proof covers %s, so it takes two voters: %w", said.open.what, err)
 	}
 	return agreed, err
 }

@@ -32,9 +32,6 @@ var (
 	// ErrPruned means that a node lacks the old entries that the answer needs, and has no archive that can give them.
 	// It says nothing of whether the entry exists. It is also an [ErrUnavailable], and its text has the node's first index.
 	ErrPruned = fmt.Errorf("%w: pruned", ErrUnavailable)
-	// ErrNoResult comes from [Reader.Entry] together with the entry, which is saved. The archive has lost what proves its result, and two voters
-	// have not replayed the log that far, though they may be at it. The state machine may have refused it. It is also an [ErrPruned].
-	ErrNoResult = fmt.Errorf("%w: no result", ErrPruned)
 	// ErrUnproved means that no state hash has passed the entry, or proves accounts, yet. Ask again later.
 	ErrUnproved = errors.New("result not provable yet")
 	// ErrUnverified means that a node's answer failed verification.

@@ -131,15 +131,11 @@ func (r reading) record(index uint64) (store.Record, error) {
 	if err != nil {
 		return record, failure(err)
 	}
-	return record, r.mayRead(record.Entry)
-}
-
-func (r reading) mayRead(e verify.Entry) error {
 	// The voters' own entries carry a seat's name, which a client could share.
-	if !r.caller.ReadsAll && (verify.Owner(e.Submitter) != r.caller.Name || !e.Kind.FromClient()) {
-		return connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
+	if e := record.Entry; !r.caller.ReadsAll && (verify.Owner(e.Submitter) != r.caller.Name || !e.Kind.FromClient()) {
+		return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
 	}
-	return nil
+	return record, nil
 }
 
 // failure gives an error of the layers below its code. What is not the caller's fault is

@@ -39,17 +39,6 @@ const provedEntryBytes = 2 << 10
 
 // provedEntry is entryMessage with the inclusion proof under the view's certificate.
 func (r reading) provedEntry(ctx context.Context, index uint64, record store.Record, attachment bool) (*tallyv1.Entry, error) {
-	m, err := r.wholeEntry(ctx, index, record, attachment)
-	if err != nil {
-		return nil, err
-	}
-	proof, err := r.store.ProveInclusion(store.EntryTree, index, r.view.Size)
-	m.Proof = hashes(proof)
-	return m, failure(err)
-}
-
-// wholeEntry is entryMessage with any attachment that is wanted, charged to the caller.
-func (r reading) wholeEntry(ctx context.Context, index uint64, record store.Record, attachment bool) (*tallyv1.Entry, error) {
 	size := provedEntryBytes + len(record.Entry.Command) + len(record.Entry.Attachment) + len(record.Result)
 	if attachment && record.Entry.Withheld != nil {
 		size += int(record.Entry.Withheld.Size)
@@ -63,7 +52,10 @@ func (r reading) wholeEntry(ctx context.Context, index uint64, record store.Reco
 			return nil, err
 		}
 	}
-	return entryMessage(index, records[0], attachment), nil
+	proof, err := r.store.ProveInclusion(store.EntryTree, index, r.view.Size)
+	m := entryMessage(index, records[0], attachment)
+	m.Proof = hashes(proof)
+	return m, failure(err)
 }
 
 // fetchAttachments fills in what a thin learner left out of consecutive records. It takes only

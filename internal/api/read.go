@@ -41,9 +41,6 @@ func (s *Server) GetEntry(ctx context.Context, request *tallyv1.GetEntryRequest)
 	if err != nil {
 		return nil, err
 	}
-	if request.GetSevered() {
-		return r.severed(ctx, request)
-	}
 	entry, _, err := r.entry(ctx, request.GetIndex(), request.GetAttachment(), proveNothing)
 	return &tallyv1.GetEntryResponse{Verified: r.verified(), Certificate: r.note(), Entry: entry}, err
 }

@@ -9,7 +9,7 @@ import (
 	"tally/internal/testing/knownbugs"
 )
 
-func TestTheResultsOfALostPackAreServedFromALogThatWasSetAside(t *testing.T) {
+func TestPartOfALostPackIsServedFromALogThatWasSetAside(t *testing.T) {
 	h := forgetfulHistory(100)
 	objects, _ := h.archived(t)
 	s := open(t, h.retaining(disk.NewMem(), objects))
@@ -18,6 +18,6 @@ func TestTheResultsOfALostPackAreServedFromALogThatWasSetAside(t *testing.T) {
 	follow(s, 5*pack, false)
 	_ = retainAll(s) // It reports the loss.
 	if _, err := s.Record(0); err != nil {
-		knownbugs.Show(t, "%v is set aside, and the result of entry 0 is not served: %v", setAsideIn(s.options.FS), err)
+		knownbugs.Show(t, "%v is set aside, and entry 0 is not served: %v", setAsideIn(s.options.FS), err)
 	}
 }

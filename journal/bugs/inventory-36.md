@@ -10,28 +10,16 @@
 
 **Second fix.** Only voters were asked for roots, though a learner may hold the lost packs, or have pruned them. Now every node keeps the roots of what it prunes, and all are asked, as [executors-5](executors-5.md) describes.
 
-**Third fix.** A model reviewer showed that a node need not reach today's tree at all. If no node has the sibling hash, no proof into that tree exists, but a seal still proves the entries under its own certificate.
-`GetEntry` with `severed` now answers so, and `Reader.Entry` asks for that after `ErrPruned`. The answer states the node's one verified index, as any other does. An earlier client never asks, and gets `out_of_range` as before.
+**Still open.** No node that can be called has the sibling hash: all pruned those packs under an earlier release, or came after the loss. Nodes that only dial out are not asked, and a sibling is not summed up from halves that two nodes hold.
+If the hash is nowhere, no proof into today's tree exists, since it would be a preimage of that tree's node. An earlier seal still proves the entries under an old certificate, which is how `tally audit` reads them. But no seal covers results, and every read of an entry promises its result.
+A new kind of answer, with an old certificate and no result, was not built.
 
-- The path is put together from the seal's consistency proof and the heads, so the seal's own head may be lost.
-- A seal counts only where today's tree has no root of that pack, or has the same leaf. So it overrules nothing that the node knows.
-- Retired keys could still sign (R8). Under such a certificate the client takes the entry only from two voters, which take it from no other node.
-- No seal covers results. A node replays the sealed packs from the genesis, and keeps the two trees that this proves. The client takes a result from two voters.
-
-**Still open, and perhaps a limit.** Nobody has yet tried to refute either argument.
-
-- Packs that were sealed only together with the lost ones, at most 63 before each loss. Every signature over them is over a tree that needs the lost hash, and that hash is a preimage. So a pack that a forger made looks the same.
-  The first test of this bug is such a case, and `tally audit` cannot prove it either. A seal for each pack would narrow this in new archives, and was not built: their roots lie in two heads, three voters and their backups already, and any number of copies can be lost.
-- The results of severed entries that follow an earlier loss. They depend on the lost commands, and the hashes that committed to them are gone. The logged state hashes do not help, since each also covers the machine's hash, which the archive lacks.
-
-Tails, histories and look-ups by id do not pass severed entries. Nodes that only dial out are not asked for roots, and a sibling is not summed up from halves that two nodes hold.
+**A third fix was built, and taken out** (b0d9a2a0 and c7f5ad6b). Where no node had the hashes that lead to today's tree, a node served an entry under the earlier certificate of its seal, and two voters gave its result by a replay of the archive.
+That served most such entries on real processes. But no node could then tie them to its own log. A model tester had it serve another history's transfer as confirmed by two voters ([curators-1](curators-1.md)), and a model reviewer showed that two retired keys and the archive could forge one, against P4.
+To refuse is better than that, so the nodes refuse again. `tally audit` still proves those packs, and says against what.
+Even that fix left the packs that were sealed only together with the lost ones, at most 63, and the results between two losses.
+The next attempt should keep the packs' roots in the replicated state, which was not tried.
 
 **Test.** `TestANodeReadsPacksWhoseHeadsAreLostWithNoVotersRoots`, `TestARestoreKeepsTheRootsOfPacksThatTheBackupLacks`, and `TestALearnersRootsProveThePacksBesideTwoThatAreLost`, which was seen to fail with no learner asked.
-For the third fix, `TestEntriesThatOnlyAnEarlierCertificateProvesAreServed` runs real processes, and was seen to fail without it. `TestTwoLostPacksInARowHideNoOtherWithoutAVotersRoots` now has a seal before the gap, in five layouts.
-`TestASealCountsOnlyWhereANodeHasNoRoots`, `TestAReplayCountsOnlyForTheSameEntries` and `TestAnEntryUnderAnEarlierCertificateIsCheckedAndHasNoResult` guard the proofs.
-The first test's layout is the expected failure `TestPacksAreServedThatWereSealedOnlyTogetherWithTwoThatAreLost`.
 
 **Cost.** A read of a lost pack lists its group, at most every 2 s. A learner keeps 84 bytes for each pack that it prunes.
-Three new fields in `GetEntry`. A read of a pruned entry that fails is tried once more. A severed one lists two groups of seals.
-A replay takes a core and a second state on each node that is asked, voters too, and any client that owns a severed command can start it. The next waits ten times as long as it took. Its time and memory were not measured.
-Whoever has two retired keys and can write to the archive can forge a severed entry, where before nothing was served.

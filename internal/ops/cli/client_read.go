@@ -37,9 +37,7 @@ func (a *app) entryCommand() *cobra.Command {
 	}, "INDEX", func(index uint64) readFunc {
 		return func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			found, err := r.Entry(ctx, index, fresh)
-			if errors.Is(err, client.ErrNoResult) {
-				return a.showWithoutResult(ctx, r, found, receipt, err)
-			} else if err == nil {
+			if err == nil {
 				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
 			}
 			return err
@@ -47,19 +45,6 @@ func (a *app) entryCommand() *cobra.Command {
 	})
 	addReceiptFlag(command, &receipt)
 	return command
-}
-
-// showWithoutResult is showRecord for an entry whose result is not worth waiting for.
-func (a *app) showWithoutResult(ctx context.Context, r *client.Reader, found client.Found, receiptPath string, why error) error {
-	var saving error
-	if receiptPath != "" {
-		found.Record, saving = saveReceipt(r.Trust(), found.Record, receiptPath)
-	}
-	_, err := a.showRecord(ctx, r, found.Record, &found.Verified, "")
-	if err = errors.Join(saving, err); err != nil {
-		return err
-	}
-	return withExit(exitUnproved, errors.New(why.Error())) // Not wrapped, so that the cause does not choose the exit code.
 }
 
 func (a *app) lookupCommand() *cobra.Command {

@@ -10,14 +10,12 @@ import (
 	"tally/internal/testing/knownbugs"
 )
 
-func TestPacksAreServedThatWereSealedOnlyTogetherWithTwoThatAreLost(t *testing.T) {
+func TestTwoLostPacksInARowHideNoOtherWithoutAVotersRoots(t *testing.T) {
 	source, dir := sample(), t.TempDir()
 	a := logtest.Must(archive.Open(dir, source.Genesis))
 	save(t, a, source, 0, 5*pack)
 	lose(t, a, dir, 3, 5)
-	a = logtest.Must(archive.Open(dir, source.Genesis))
-	reached, err := readBack(t, a, source, 0, 5*pack)
-	if _, unsealed := a.Severed(t.Context(), source.History(), reached); reached < 3*pack && unsealed != nil {
-		knownbugs.Show(t, "reads end at index %d: %v; %v", reached, err, unsealed)
+	if reached, err := readBack(t, logtest.Must(archive.Open(dir, source.Genesis)), source, 0, 5*pack); reached < 3*pack {
+		knownbugs.Show(t, "reads end at index %d: %v", reached, err)
 	}
 }

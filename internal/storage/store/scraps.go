@@ -99,27 +99,21 @@ func (s *Store) Scraps(ctx context.Context, q scraps.Question) (scraps.Answer, e
 			answer.Hashes[name] = run[0].Hashes
 		}
 	}
-	top := q.From.Within(max(q.Top, roots.PackLevel))
-	touches := func(k skip) bool { return k.first <= top.End() && k.end.Size() > top.First() }
-	s.eachSkipped(ctx, touches, func(old *Store) { old.addScraps(&answer, q) })
-	return answer, ctx.Err()
-}
-
-// eachSkipped opens the skipped logs that are wanted, one at a time.
-func (s *Store) eachSkipped(ctx context.Context, wanted func(skip) bool, read func(old *Store)) {
 	skips, _ := s.skips() // What cannot be read is not held.
+	top := q.From.Within(max(q.Top, roots.PackLevel))
 	for _, k := range skips {
-		if !k.moved || !wanted(k) || ctx.Err() != nil {
+		if !k.moved || k.first > top.End() || k.end.Size() <= top.First() || ctx.Err() != nil {
 			continue
 		}
 		s.readingSkipped.Lock()
 		old, err := s.OpenSetAside(k.dir)
 		s.readingSkipped.Unlock()
 		if err == nil {
-			read(old)
+			old.addScraps(&answer, q)
 			_ = old.Close() // It was only read.
 		}
 	}
+	return answer, ctx.Err()
 }
 
 // addScraps adds what the log and its base have, and the answer lacks.

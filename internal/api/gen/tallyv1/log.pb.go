@@ -444,14 +444,10 @@ func (x *GetHandoversResponse) GetHandovers() [][]byte {
 }
 
 type GetEntryRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Freshness  *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
-	Index      uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Attachment bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
-	// After out_of_range, ask for the entry under an earlier certificate. A loss in the archive may have cut it off from today's tree.
-	Severed bool `protobuf:"varint,4,opt,name=severed,proto3" json:"severed,omitempty"`
-	// With severed, also ask for the result, which the node gets by a replay of the archive. Believe it only from two voters.
-	Replay        bool `protobuf:"varint,5,opt,name=replay,proto3" json:"replay,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Freshness     *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Attachment    bool                   `protobuf:"varint,3,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,31 +503,14 @@ func (x *GetEntryRequest) GetAttachment() bool {
 	return false
 }
 
-func (x *GetEntryRequest) GetSevered() bool {
-	if x != nil {
-		return x.Severed
-	}
-	return false
-}
-
-func (x *GetEntryRequest) GetReplay() bool {
-	if x != nil {
-		return x.Replay
-	}
-	return false
-}
-
 type GetEntryResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Verified    *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
 	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Left out if the index is not below the verified index.
-	Entry *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	// With severed, the certificate that the entry's proof leads to. The entry then has a result only with replay.
-	// If that membership has retired, believe the entry only from two voters.
-	EarlierCertificate string `protobuf:"bytes,4,opt,name=earlier_certificate,json=earlierCertificate,proto3" json:"earlier_certificate,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Entry         *Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetEntryResponse) Reset() {
@@ -583,13 +562,6 @@ func (x *GetEntryResponse) GetEntry() *Entry {
 		return x.Entry
 	}
 	return nil
-}
-
-func (x *GetEntryResponse) GetEarlierCertificate() string {
-	if x != nil {
-		return x.EarlierCertificate
-	}
-	return ""
 }
 
 type LookupRequest struct {
@@ -1530,20 +1502,17 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"afterEpoch\"d\n" +
 	"\x14GetHandoversResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x1c\n" +
-	"\thandovers\x18\x02 \x03(\fR\thandovers\"\xac\x01\n" +
+	"\thandovers\x18\x02 \x03(\fR\thandovers\"z\n" +
 	"\x0fGetEntryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"attachment\x18\x03 \x01(\bR\n" +
-	"attachment\x12\x18\n" +
-	"\asevered\x18\x04 \x01(\bR\asevered\x12\x16\n" +
-	"\x06replay\x18\x05 \x01(\bR\x06replay\"\xbc\x01\n" +
+	"attachment\"\x8b\x01\n" +
 	"\x10GetEntryResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
-	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12/\n" +
-	"\x13earlier_certificate\x18\x04 \x01(\tR\x12earlierCertificate\"\x8a\x01\n" +
+	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\"\x8a\x01\n" +
 	"\rLookupRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1e\n" +
