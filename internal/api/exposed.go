@@ -128,7 +128,8 @@ func (r *reading) exposeLog(ctx context.Context, least uint64) error {
 // exposeWithin is for a confirmed state that is enough, but ends inside the block v.
 // An answer is simplest at the size of its certificate, so the state's is stated only if the block stays unconfirmed.
 func (r *reading) exposeWithin(ctx context.Context, v *replica.View, least uint64) error {
-	due := time.Now().Add(blockPatience - v.Age())
+	left := blockPatience - v.Age() // It is taken first, so that a pause here makes the wait no shorter.
+	due := time.Now().Add(left)
 	soon, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
 	err := r.exposeView(soon, v)

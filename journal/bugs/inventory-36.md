@@ -12,7 +12,6 @@
 
 **Still open.** No node that can be called has the sibling hash: all pruned those packs under an earlier release, or came after the loss. Nodes that only dial out are not asked, and a sibling is not summed up from halves that two nodes hold.
 If the hash is nowhere, no proof into today's tree exists, since it would be a preimage of that tree's node. An earlier seal still proves the entries under an old certificate, which is how `tally audit` reads them. But no seal covers results, and every read of an entry promises its result.
-A new kind of answer, with an old certificate and no result, was not built.
 
 **A third fix was built, and taken out** (b0d9a2a0 and c7f5ad6b). Where no node had the hashes that lead to today's tree, a node served an entry under the earlier certificate of its seal, and two voters gave its result by a replay of the archive.
 That served most such entries on real processes. But no node could then tie them to its own log. A model tester had it serve another history's transfer as confirmed by two voters ([curators-1](curators-1.md)), and a model reviewer showed that two retired keys and the archive could forge one, against P4.

@@ -14,3 +14,6 @@
 - **Tests.** The six in `internal/replica/fitting_certificate_test.go` each fail without the fix. The fourth cause lies between two statements, and has no test.
   `TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog` relied on the first: its calls have ended before they begin. It now makes one call that waits, and then asserts what it did.
 - **Cost.** One more view in memory. A learner that halts may hold a read for half a second.
+
+**A slip in that fix.** It read the clock before the block's age, so a pause between the two ended the wait early, and the next read then waited again. `TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog` failed in 1 of 60 runs on a busy host, which fits that.
+With a pause of 20 ms put there, `TestALearnerThatHasHaltedGivesNoFreshBlocksCertificateForAnEarlierIndex` failed. The age is now taken first.
