@@ -58,6 +58,8 @@ var notaryBugs = []trial{
 		"		c.guard.AddKey(key)\n", ""), test(simulator, "TestNoFaultAtAnyStepOfAChange")},
 	{breaks("R16", "leave the old record at a start amid a change of notary", guard+"ring.go",
 		"i >= 0 && r[i].Binding != newest {", "i < -1 {"), test(simulator, "TestNoFaultAtAnyStepOfAChange")},
+	{breaks("R16", "take up the next key without asking its record, after a start amid a change", guard+"ring.go",
+		"	s.Notarised = n\n", "n.Later = nil\ns.Notarised = n\n"), test(simulator, "TestADiskFromJustBeforeTheNextKey")},
 
 	{breaks("R17", "take a notary that may have been restored for a mark", guard+"assured_disk.go",
 		" && (g.proven() || g.record.Unbroken)", ""), test(simulator, "TestAMarkThatWentBack")},

@@ -67,6 +67,50 @@ func TestACopyFromAmidAChangeOfNotaryIsRefused(t *testing.T) {
 	}
 }
 
+// Such a disk has lost nothing under the old key, and may start with it. Only the next record knows of its later life.
+func TestADiskFromJustBeforeTheNextKeysListingIsRefusedAtThatListing(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		fault   func(*bench, *machine)
+		refused int
+	}{
+		"by its next notary":       {func(*bench, *machine) {}, 1},
+		"or gives up the next key": {func(s *bench, m *machine) { s.emptyNotary(m) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newNotarised(t)
+			m := s.machines[b]
+			old := m.binding
+			s.changeNotary(m)
+			var lastMoment *image
+			for s.result.Stats["next notaries taken"] == 0 && s.now < time.Minute && s.result.Promise == "" {
+				if !m.core.Outgrown() {
+					m.images, lastMoment = nil, m.takeImage()
+				}
+				s.runUntil(s.queue[0].at, nil)
+			}
+			s.wantNextNotaries(m)
+			next := m.core.Disk().Key
+			s.machines[c].halt()
+			s.pass(time.Second)
+
+			m.revertTo(lastMoment)
+			m.disk.writes = m.disk.writes[:m.disk.synced]
+			m.crash()
+			m.start()
+			if m.process == nil || m.binding != old || m.core.PendingKey() != next || !m.forgot(next) {
+				t.Fatalf("it has not started under its old record, with a next key of which it has forgotten something:\n%s", s.describe())
+			}
+			test.fault(s, m)
+			s.wantStandstill(4 * time.Second)
+			if disk := m.core.Disk(); disk.Proven || m.binding == old || m.ownSeat().Vouched || s.result.Stats["starts refused by a notary"] != test.refused {
+				t.Fatalf("it passes for current:\n%s", s.describe())
+			}
+		})
+	}
+}
+
 func TestASnapshotFromAmidTheTakingOfAFirstNotaryIsRefused(t *testing.T) {
 	t.Parallel()
 	for after := time.Duration(0); after < 400*ms; after += 20 * ms {

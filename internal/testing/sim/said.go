@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
+	"tally/internal/notary"
 	"tally/verify"
 )
 
@@ -28,6 +29,9 @@ func (m *machine) noteSaid(message consensus.Message) {
 	s, disk := said{by: m}, m.core.Disk()
 	if disk.Proven {
 		s.key = disk.Key
+	}
+	if m.ofAnotherRecord(s.key, m.binding) {
+		m.w.fail("P2", "%s is proven under a key whose record it has not asked", m.identity)
 	}
 	answer := func(at consensus.Position, a consensus.Answer) {
 		if s.saying = (saying{at, a.Step, a.First, a.Prior}); a.Proven || a.Permit != 0 && !a.Lost {
@@ -72,15 +76,34 @@ func (m *machine) lacks(all []said, matters func(said) bool) bool {
 }
 
 // keepsKey checks the product's word that a disk has lost nothing under a key, though it may have gone back.
-func (m *machine) keepsKey(key verify.PublicKey) {
+// The next key of a change of notary has no such word yet. The start that takes it up asks its own record, which must then know of the loss.
+func (m *machine) keepsKey(key verify.PublicKey, inUse notary.Binding) {
 	if key == (verify.PublicKey{}) || slices.Contains(m.whole, key) {
 		return
 	}
 	if slices.ContainsFunc(m.w.said, func(s said) bool { return s.key == key }) {
 		m.w.note("keys kept after going back", m.identity)
 		if m.forgot(key) {
-			m.w.fail("P2", "%s keeps a key, and has forgotten what it said under that", m.identity)
+			m.w.note("keys of a later life kept", m.identity)
+			if !m.ofAnotherRecord(key, inUse) || m.w.untouched(m.w.bindings[key].Record) {
+				m.w.fail("P2", "%s keeps a key, and has forgotten what it said under that", m.identity)
+			}
+			return
 		}
 	}
 	m.whole = append(m.whole, key)
+}
+
+// ofAnotherRecord reports that a key is bound to a record, and not to the one in use.
+func (m *machine) ofAnotherRecord(key verify.PublicKey, inUse notary.Binding) bool {
+	binding := m.w.bindings[key]
+	return binding != notary.Binding{} && binding != inUse
+}
+
+// untouched reports that a notary holds the record as it was opened, so that any disk could take it.
+func (w *world) untouched(id notary.RecordID) bool {
+	return slices.ContainsFunc(w.notaries, func(n *notaryHost) bool {
+		record, held := n.Records[id]
+		return held && record.Digest == notary.Digest{}
+	})
 }
