@@ -105,12 +105,21 @@ type Inviter struct {
 	Serial string     `json:"serial"`
 	Start  int64      `json:"start"`
 	Tenure pki.Tenure `json:"tenure,omitempty"`
+	// Approved says that the root key has signed the invitation.
+	Approved bool `json:"approved,omitempty"`
 }
 
-// CheckInviter refuses an unused invitation whose admin has been revoked. An earlier release did not name the admin,
-// so any later revocation ends its invitations.
-func (h Holder) CheckInviter(revoked pki.Revocations) error {
+// NeedsRoot reports whether an unused invitation lacks the root's consent, though its name has come into use since.
+func (h Holder) NeedsRoot(name string, revoked pki.Revocations) bool {
+	return h.IsInvited() && revoked.OnlyUsed(name) && (h.Inviter == nil || !h.Inviter.Approved)
+}
+
+// CheckInviter refuses an unused invitation whose admin has been revoked, or could no longer make it alone.
+// An earlier release did not name the admin, so any later revocation ends its invitations.
+func (h Holder) CheckInviter(name string, revoked pki.Revocations) error {
 	switch i := h.Inviter; {
+	case h.NeedsRoot(name, revoked):
+		return fmt.Errorf("another credential has acted for %s, so an invitation now takes --dir and --same-holder", name)
 	case i == nil && revoked.AnySince(pki.IssuedAt(time.Unix(h.Start, 0))):
 		return errors.New("the token is from an earlier release, which did not log whose it is, and somebody has been revoked since")
 	case i != nil && revoked.CoversKey(i.Name, i.Serial, i.Tenure.OrDated(time.Unix(i.Start, 0))):

@@ -57,6 +57,9 @@ func keyName(fingerprint []byte) string { return "\x00" + string(fingerprint) }
 // NameWasRevoked reports whether a name has ever been revoked as a whole, or marked as used.
 func (r Revocations) NameWasRevoked(name string) bool { return r[nameSerial(name)] != 0 }
 
+// OnlyUsed reports whether a name is marked as used, and has never been revoked as a whole.
+func (r Revocations) OnlyUsed(name string) bool { return r[nameSerial(name)] == onlyUsed }
+
 // AnySince reports whether anything was revoked in the second of a time, or later.
 func (r Revocations) AnySince(t time.Time) bool {
 	for _, at := range r {

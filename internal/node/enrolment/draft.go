@@ -64,6 +64,10 @@ func (d *draft) revoke(more pki.Revocations) {
 func (d *draft) markUsed(name string) {
 	if holder, taken := d.holder(name); !taken || holder.IsInvited() {
 		d.revoke(pki.Revocations{}.MarkUsed(name))
+		if holder.NeedsRoot(name, d.revoked) { // The changed row stops a join at a voter that has not seen the mark.
+			holder.TokenExpires = 0
+			d.set(name, holder)
+		}
 	}
 }
 
@@ -105,6 +109,20 @@ func (d *draft) markOwners() {
 			d.markUsed(owner)
 		}
 	}
+}
+
+// ownerHasLeft reports whether a name's owner has had a credential, and no name acts for it now.
+func (d *draft) ownerHasLeft(name string) bool {
+	owner := verify.Owner(name)
+	if !d.revoked.NameWasRevoked(owner) {
+		return false
+	}
+	for row := range d.facts.Of(verify.FactHolder) {
+		if holder, _ := d.holder(row.Key); verify.Owner(row.Key) == owner && (len(holder.Keys) > 0 || holder.IsInvited() && holder.CheckInviter(row.Key, d.revoked) == nil) {
+			return false
+		}
+	}
+	return true
 }
 
 // markReplaced tells the clients of the nodes' keys that the entry ends.

@@ -63,7 +63,7 @@ func describe(name string, holder enrol.Holder, revoked pki.Revocations, listing
 	ended := "expired"
 	switch {
 	case len(m.GetKeys()) > 0:
-	case holder.IsInvited() && holder.CheckInviter(revoked) == nil:
+	case holder.IsInvited() && holder.CheckInviter(name, revoked) == nil:
 		m.State, ended, m.ExpiresMs = "invited", "lapsed", holder.TokenExpires*1000
 	case listing || len(holder.Token) > 0:
 		m.State = "revoked"

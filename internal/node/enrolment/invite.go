@@ -52,8 +52,12 @@ func (s *Service) Invite(ctx context.Context, m *tallyv1.InviteRequest) (*tallyv
 			}
 			revoked := s.credentials.Trust().Revoked
 			invited.Start, invited.Tenure = revoked.StartFor(id.Name, time.Now()).Unix(), revoked.NextTenure(id.Name)
-			if err := s.checkInvitation(d, id, m); err != nil {
+			approved, err := s.checkInvitation(d, id, m)
+			if err != nil {
 				return err
+			}
+			if invited.Inviter != nil {
+				invited.Inviter.Approved = approved
 			}
 			d.set(id.Name, invited)
 			return nil
@@ -90,19 +94,22 @@ func (s *Service) reserve(ctx context.Context, asker string, m *tallyv1.InviteRe
 }
 
 // checkInvitation keeps an admin who lacks the root key from making its equal or a voter, and from reaching anybody's accounts.
-func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRequest) error {
+// It reports whether the root has consented.
+func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRequest) (approved bool, _ error) {
 	trust := s.credentials.Trust()
 	before, taken := d.holder(id.Name)
 	used := trust.Revoked.NameWasRevoked(id.Name)
 	if err := enrol.CheckLabel(id.Name, d.facts.Listing()); err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		return false, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	var wanted string
 	switch {
 	case taken && !before.IsInvited(), s.hasHeldASeat(id.Name):
-		return connect.Errorf(connect.CodeAlreadyExists, "%s already has a credential, or has held a seat; choose another name, or revoke it first", id.Name)
+		return false, connect.Errorf(connect.CodeAlreadyExists, "%s already has a credential, or has held a seat; choose another name, or revoke it first", id.Name)
 	case used && id.Roles.Has(pki.Client) && !m.GetSameHolder():
-		return connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(id.Name).Error())
+		return false, connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(id.Name).Error())
+	case id.Roles.Has(pki.Client) && !m.GetSameHolder() && d.ownerHasLeft(id.Name):
+		return false, connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(verify.Owner(id.Name)).Error())
 	case id.Roles.Has(pki.Admin | pki.Voter):
 		wanted = "a new admin or voter"
 	case used:
@@ -110,15 +117,15 @@ func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRe
 	case verify.Owner(id.Name) != id.Name: // Its owner may also come later.
 		wanted = "a name with a +"
 	default:
-		return nil
+		return false, nil
 	}
 	if len(m.GetSignatures()) == 0 {
-		return connect.Errorf(connect.CodeFailedPrecondition, "%s %v; give the operator's folder with --dir", wanted, enrol.ErrTakesRoot)
+		return false, connect.Errorf(connect.CodeFailedPrecondition, "%s %v; give the operator's folder with --dir", wanted, enrol.ErrTakesRoot)
 	}
 	if err := trust.CheckRoot(enrol.InvitationPurpose, enrol.Invitation(id, m.GetToken(), d.revoked.NextTenure(id.Name)), m.GetSignatures()); err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, err.Error())
+		return false, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
-	return nil
+	return true, nil
 }
 
 func (s *Service) hasHeldASeat(name string) bool {

@@ -60,3 +60,29 @@ func TestANewClusterTakesAnOwnerAfterItsNameWithAPlus(t *testing.T) {
 	c.MustRun("--connection", c.UserDir("al+tills"), "open", "100")
 	c.MustRun("--connection", c.UserDir("al"), "mandate", "100", "clinic", "5")
 }
+
+func TestATokenForAnUnusedNameEndsWhenANameWithAPlusActsForIt(t *testing.T) {
+	c := start(t)
+	for owner, verb := range map[string]string{"fay": "issue", "gus": "invite"} {
+		token := c.Invite(owner, "--role", "client")
+		c.atBank(verb, owner+"+x", "--role", "client")
+		c.MustFail(exitFailed, []string{"join", token, filepath.Join(t.TempDir(), owner)}, "--same-holder")
+		token = c.Invite(owner, "--role", "client", "--same-holder")
+		c.atBank("issue", owner+"+y", "--role", "client")
+		c.MustRun("join", token, filepath.Join(t.TempDir(), owner))
+	}
+}
+
+func TestAFormerOwnersAccountsGoOnlyToTheSameHolderUnderANameWithAPlus(t *testing.T) {
+	c := start(t)
+	for _, verb := range []string{"issue", "invite"} {
+		for _, label := range []string{"", "+old"} {
+			owner := verb + strings.TrimPrefix(label, "+")
+			c.issue(owner + label)
+			c.atBank("revoke", owner+label)
+			c.failsAtBank(exitFailed, verb+" "+owner+"+new --role client", "--same-holder")
+			c.atBank(verb, owner+"+new", "--role", "client", "--same-holder")
+			c.atBank(verb, owner+"+next", "--role", "client")
+		}
+	}
+}

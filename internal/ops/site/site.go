@@ -151,7 +151,18 @@ func (s *Site) CheckIssue(h Holder) error {
 	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
 		return enrol.UsedName(h.Name)
 	}
+	if owner := verify.Owner(h.Name); owner != h.Name && h.Roles.Has(pki.Client) && !h.SameHolder && s.ownerHasLeft(owner) {
+		return enrol.UsedName(owner)
+	}
 	return nil
+}
+
+// ownerHasLeft reports whether the folder knows of a revoked credential of an owner, and of no valid one.
+func (s *Site) ownerHasLeft(owner string) bool {
+	actsForIt := func(issued pki.Issued) bool { return verify.Owner(issued.Name) == owner }
+	trust, err := s.authority.Trust()
+	revoked := err != nil || trust.Revoked.NameWasRevoked(owner) && !trust.Revoked.OnlyUsed(owner)
+	return (revoked || slices.ContainsFunc(s.authority.Issued(), actsForIt)) && !slices.ContainsFunc(s.authority.Latest(), actsForIt)
 }
 
 // Issue makes the folder of a new node or user, and returns its path.
