@@ -17,3 +17,18 @@ func TestAVoterWhoseSyncsAreSlowIsAskedLast(t *testing.T) {
 		t.Errorf("they are asked in the order %v", addresses)
 	}
 }
+
+func TestAVoterThatDoesNotVoteIsAskedAfterASlowOne(t *testing.T) {
+	t.Parallel()
+	answers, addresses := map[string]answer{}, []string{"a", "b", "c"}
+	for i, status := range []*tallyv1.VoterStatus{
+		{State: tallyv1.VoterState_VOTER_STATE_WAITING},
+		{State: tallyv1.VoterState_VOTER_STATE_VOTING, SyncMs: 900},
+		{State: tallyv1.VoterState_VOTER_STATE_VOTING},
+	} {
+		answers[addresses[i]] = answer{status: &tallyv1.NodeStatus{Voter: status}}
+	}
+	if slowLast(addresses, answers); !slices.Equal(addresses, []string{"c", "b", "a"}) {
+		t.Errorf("they are asked in the order %v", addresses)
+	}
+}
