@@ -1,10 +1,12 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -197,4 +199,31 @@ func TestARestoreAsksTheVotersThatHoldTheSeatsByNow(t *testing.T) {
 		c.Voters[i].Kill()
 	}
 	c.MustRun("restore", taken, "--config", learner.Dir, "--overwrite")
+}
+
+func TestARestoreFollowsAVoterThatMissedItsFirstQuestion(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	old := c.Genesis.Membership
+	for i, name := range []string{"d", "e"} {
+		newcomer := c.AddNode(name, pki.Voter)
+		newcomer.Start()
+		c.MustRun("replace", c.Voters[i].Name, "--with", newcomer.Address, "--timeout", "60s")
+		c.Voters[i].Kill()
+	}
+	c.Voters[2].Stop()
+	asked, first := make(chan struct{}), make(chan uint64)
+	go func() {
+		from, once := uint64(retention.NoVoters), sync.OnceFunc(func() { close(asked) })
+		c.Operator.FollowSeats(t.Context(), old, nil, testcluster.Patience, func(ctx context.Context, m verify.Membership) {
+			once()
+			from, _ = c.Operator.AwaitClaims(ctx, m, "", retention.Wanted{Size: 1}, testcluster.Patience)
+		})
+		first <- from
+	}()
+	<-asked
+	c.Voters[2].Start()
+	if from := <-first; from != 0 {
+		t.Errorf("two voters hold the log only from %d", from)
+	}
 }

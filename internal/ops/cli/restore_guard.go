@@ -23,10 +23,12 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 	}
 	o := connection{Party: party}.operator()
 	defer o.Close()
-	membership = o.NewestMembership(ctx, membership, node.Peers, a.timeout)
-	ctx, cancel := a.deadline(ctx)
-	defer cancel()
-	if err = o.AwaitOthersVoting(ctx, membership, own.Name); err == nil {
+	o.FollowSeats(ctx, membership, node.Peers, a.timeout, func(ctx context.Context, newest verify.Membership) {
+		ctx, cancel := a.deadline(ctx)
+		defer cancel()
+		err = o.AwaitOthersVoting(ctx, newest, own.Name)
+	})
+	if err == nil {
 		return nil
 	}
 	return orUnavailable(fmt.Errorf("this voter's log may hold the only copy of saved commands, so nothing was changed: %w\n"+
@@ -34,11 +36,12 @@ func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership
 }
 
 // heldByVoters is a restore's HeldFrom.
-func (a *app) heldByVoters(ctx context.Context, party config.Party, peers []string, membership verify.Membership, want retention.Wanted) (uint64, error) {
+func (a *app) heldByVoters(ctx context.Context, party config.Party, peers []string, membership verify.Membership, want retention.Wanted) (first uint64, err error) {
 	o := connection{Party: party}.operator()
 	defer o.Close()
-	membership = o.NewestMembership(ctx, membership, peers, a.timeout)
-	first, err := o.AwaitClaims(ctx, membership, party.Credentials.Identity().Name, want, a.timeout)
+	o.FollowSeats(ctx, membership, peers, a.timeout, func(ctx context.Context, newest verify.Membership) {
+		first, err = o.AwaitClaims(ctx, newest, party.Credentials.Identity().Name, want, a.timeout)
+	})
 	if errors.Is(err, retention.ErrUnread) {
 		return first, err
 	} else if first == retention.NoVoters {

@@ -6,12 +6,35 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/verify"
 )
 
-// NewestMembership asks the voters that a stopped node knows, and its peers, who holds the seats by now. Each answer is proved from the genesis.
+// FollowSeats calls ask with the newest membership. If it hears of a later one meanwhile, it cancels that call and makes another.
+func (o *Operator) FollowSeats(ctx context.Context, known verify.Membership, peers []string, patience time.Duration, ask func(context.Context, verify.Membership)) {
+	const pause = time.Second
+	newest := o.newestMembership(ctx, known, peers, patience)
+	for {
+		asked := newest
+		step, cancel := context.WithCancel(ctx)
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			defer cancel()
+			for newest.Epoch == asked.Epoch && wait.Sleep(step, pause) {
+				newest = o.newestMembership(step, asked, peers, patience)
+			}
+		})
+		ask(step, asked)
+		cancel()
+		if watching.Wait(); newest.Epoch == asked.Epoch {
+			return
+		}
+	}
+}
+
+// newestMembership asks the voters that a stopped node knows, and its peers, who holds the seats by now. Each answer is proved from the genesis.
 // It takes the role of a node or a watcher.
-func (o *Operator) NewestMembership(ctx context.Context, known verify.Membership, peers []string, patience time.Duration) verify.Membership {
+func (o *Operator) newestMembership(ctx context.Context, known verify.Membership, peers []string, patience time.Duration) verify.Membership {
 	addresses := slices.Clone(peers)
 	for _, seat := range known.Seats {
 		addresses = append(addresses, seat.Address)
