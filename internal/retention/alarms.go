@@ -30,7 +30,11 @@ func (k *Keeper) mendAdvice(gone *archive.VanishedError) string {
 func (k *Keeper) reportArchive(err error, failing time.Duration) {
 	alarms, vanished := k.options.Alarms, k.vanished
 	if vanished != nil {
-		alarms.Raise(alarmArchiveIncomplete, "No node prunes its log, since "+vanished.Error(), k.mendAdvice(vanished))
+		detail := "No node prunes its log, since " + vanished.Error()
+		if errors.Is(err, archive.ErrNoStart) {
+			detail += ". This node saves no later packs either, until the one before its log is back or given up"
+		}
+		alarms.Raise(alarmArchiveIncomplete, detail, k.mendAdvice(vanished))
 	} else if k.doubts.stand() {
 		alarms.Raise(alarmArchiveIncomplete, "This node does not prune its log, since the archive has missed objects, and it has yet to see that they are back.",
 			"Make sure that this node can read the archive. It then ends this alarm, or names what is missing.")

@@ -2,7 +2,9 @@ package retention
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -165,5 +167,31 @@ func TestTheFirstSealAfterAGapBearsTheEarliestCertificate(t *testing.T) {
 		if newest := logtest.Must(a.Newest(t.Context())); newest.Certificate.Size != s.Size() {
 			t.Errorf("the newest seal has a certificate of %d entries", newest.Certificate.Size)
 		}
+	})
+}
+
+// losesItsEnd returns a node that has pruned two packs, and an archive that has gone back to its first.
+func losesItsEnd(t *testing.T, h *history) (*flaky, node) {
+	objects, s := h.archived(t)
+	s.SetFloor(2 * pack)
+	testkit.Must(t, errors.Join(retainAll(s), s.Close()))
+	objects.lose(t, "*04096.*", "*08192.*", "*12288.*", "*16384.*")
+	s = open(t, s.options)
+	s.SetAgreed(s.Size())
+	s.UseArchive(Use{Archive: s.options.Archive, Keep: true, Known: true})
+	return objects, s
+}
+
+func TestTheAlarmSaysThatALostEndStopsTheSavingUntilItIsGivenUp(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		_, s := losesItsEnd(t, h)
+		s.reportArchive(retainAWhile(s), 0)
+		if alarms := fmt.Sprint(s.options.Alarms.List()); !strings.Contains(alarms, "saves no later packs") {
+			t.Errorf("its alarms are %s", alarms)
+		}
+		a := s.options.Archive
+		testkit.Must(t, errors.Join(a.GiveUp(t.Context(), pack, 2*pack), retainAWhile(s), a.CheckRange(t.Context(), 2*pack, 5*pack)))
 	})
 }

@@ -5,6 +5,7 @@ package successor_test
 import (
 	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tally/client"
@@ -36,5 +37,18 @@ func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
 		knownbugs.Show(t, "the post of hold %d, which was for account 2, has paid account 1", reused)
 	} else if err != nil && !errors.Is(err, client.ErrInvalid) {
 		t.Fatal(err)
+	}
+}
+
+func TestASuccessorsRotationDoesNotWaitForTheLostVotersNotaries(t *testing.T) {
+	d := newDrill(t, testcluster.Options{Notaries: true})
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	d.submit(pay(1), d.Voters...)
+	lost := d.Notaries[1].Name
+	d.Voters[0].Stop()
+	d.foundOnTheFirstVoter()
+	d.MustRun("credentials", "rotate-ca", "begin", "--dir", d.Dir, "--timeout", "1m")
+	if out := d.Run("credentials", "rotate-ca", "finish", "--dir", d.Dir); out.Code != 0 && strings.Contains(out.Stderr, lost) {
+		knownbugs.Show(t, "%s", out.Stderr)
 	}
 }
