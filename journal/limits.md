@@ -44,6 +44,25 @@ A model that wrote none of the arguments tried each at 211efd00, by reasoning al
 
 The rows on lying disks and two owners were then cut down, and the one on a notary's memory was added. The one on stolen keys is still wider than its argument. All that was refuted, or that has a bug's name, is a known issue.
 
+### Later arguments
+
+Another model, which wrote none of these, tried them at 9ce79f52. It ran only what a row says, and built no design.
+
+| argument | attempt | verdict |
+|---|---|---|
+| [inventory-28](bugs/inventory-28.md): the run without a loss must go on | That run has a voter and two notaries away, and the brief does not ask it to go on. After two notaries were silent together, wait for the third seat or an operator's word. Replace two notaries only with all three voters, which is all that is promised. A fix that costs availability is to be kept. | **Refuted** for the expected failure, whose notaries restart. |
+| The same, where nothing shows the outage | None found, if the notaries were paused with their clocks, and the snapshots are of that very moment. The other run is then one voter's loss, which must go on. | Stands for that case alone |
+| The same, with disks | Run, with the third voter wiped. If its notary was down or reset, neither run went on. If it was up, only the true one did. Each fork was tried once, and each true run three times. | **Not shown.** In these runs the two differ wherever one goes on. |
+| The same, where the old notary has heard, and says so late | Run: with only the questions for handovers delayed by 4 s, the log forked 3 times of 3. The notary could put the later epoch in the answers that each vote waits for. | No limit, and none was claimed. It needs no revocation. |
+| [compared-1](bugs/compared-1.md) | Have the ledger check what it is told, or have the sender read from a learner that has replayed the log. Two voters can still sign a second log for a sender that remembers nothing. | Stands for voters that sign lies, which is the row "A voter lies". **Wider** than that for its test, where only reads are false and the ledger is honest. |
+| [masons-2](bugs/masons-2.md) | Make finished folders read-only. Tried once: their owner's `mv` then copied the files, and could not remove the originals. Root, or a `chmod`, gets past that, and each pack would need its own folder. | Stands for whoever overrides permissions. It is **wider** for another user's plain `mv`. |
+| [inventory-36](bugs/inventory-36.md): packs that were sealed only with the lost ones | A certificate and its proof in each head would be lost only with that pack. Roots in the replicated state would tie it to today's tree. | **Refuted.** It stands only for archives that are written already. |
+| The same: results after an earlier loss | Keep the roots of results there too. That no signature in the archive covers them is Tally's choice. | **Refuted,** likewise |
+| [inventory-37](bugs/inventory-37.md): one learner's entry under a retired membership | A client that has the receipt can tell it from a forgery. So could voters that kept 32 bytes for each pruned entry. | Stands once every hash of it is gone. Healthy voters drop theirs by choice, so the row is wider. |
+| A thief of retired keys can forge a severed entry | To refuse is allowed, and P4 demands it. | **Refuted.** Those reads were taken out again. |
+| [scriveners-2](bugs/scriveners-2.md): a revoked key can hold a reference up for a minute, and a `displaced` try ends no other | Both come from ordering tries by their ids' dates. Let a try name the last refusal that it has seen, as [answers-2](bugs/answers-2.md) says. Every refusal can then end all earlier tries, and the next goes through at once on any clock. | **Refuted,** both. It costs a new format. |
+| Two keys are stolen | None found for entries after the moment of the copy. | Stands for those. The row should say "a false continuation of the log, from the moment of the copy on". False entries from before it are a known issue, since keys could evolve. |
+
 ## The contradictions of e0dc65d7's manual
 
 A model listed fifteen.

@@ -57,8 +57,27 @@ The product's fixes, most new test files, the checker's new traps, CI's settings
 ## Since then
 
 The test of two copies counts every issue again, and forks-8 and listed-1 are known issues again, with their old expected failures.
-Nobody else has read the simulator's last narrowing (903500eb), or the change to `FuzzAnOwnerIsANameThatACredentialCanHave`.
 
 Another model, which did not write it, reviewed c2a0d9bc's change to `TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited`. **The old test was wrong, and the new one is as strict.**
 With one of the voters' own entries put at the log's end, the old start failed 5 of 5 runs in under 0.2 s, as it had in CI: the tail rightly gave that entry at once. The new start passed all 5.
 With the fix of [jurors-3](bugs/jurors-3.md) taken out, the new test failed 10 of 10 runs.
+
+## From 40ff5f44 on, and two older changes
+
+A model that wrote none of them read every change to an existing test, the simulator and the checker, up to 89f8d902. It ran only what a row says.
+
+| test | change | verdict |
+|---|---|---|
+| The simulator's `settled` (903500eb) | A revert that took a requested key holds back another seat's loss until that seat's key changes. | **Narrower, after a failing seed, but the old demand was wrong.** In a replay of 2100002164, c lost data and was never readmitted before b did, and the promise is that the next loss may follow a readmission. The condition held back nothing in 1,000 other seeds. Note that c passed for a voting voter meanwhile. |
+| `FuzzAnOwnerIsANameThatACredentialCanHave` (c255ccbc) | A name with a `+` is no owner, and every credential's owner must be one. | As strict: it still demands one answer for every name. 238,000 inputs passed. |
+| `TestARotationWaitsForANodeThatCannotWriteItsRenewal` | Its voter is killed at the end. | Same assertions. The clean-up had demanded exit code 0 where a failure is right. |
+| `TestASuccessorVotesThoughAnOldGapWasGivenUpLately` | It waits for a finished seal, and gives up whole packs, as the command demands. | It no longer notices a missing dated seal. The new `TestTheFirstSealAfterAGapBearsTheEarliestCertificate` does: it failed with that branch switched off. As strict together. |
+| The successor's `hole_test.go` | No sleep before the first command | Stricter |
+| `spoil`, `rotBehindAPayment`, `TestASuccessorKeepsVotesThatWereSetAside` | Every copy is damaged, and in the last two an entry follows the damage on the learner. | Same assertions, and the fault can no longer miss. The damaged entry is now never the learner's last. |
+| `TestALearnerWhoseLastAttestationEndsInsideABlockStillGivesItsLog`, `attestInsideABlock` | A read that waits comes first, and all missing blocks are joined. | As strict. The old test needed the bug tails-1. |
+| `TestAStatementSavesNoneOfANodesWord` | It asks again until the lie can be told. | As strict: only a statement that was lied to counts. |
+| `TestLearnersThatIgnoreSignaturesFailALie` | It follows a rename, and fails if its bug cannot be planted. | Stricter |
+| The checker's model of the ledger | It keeps a refusal after `invalid` too. | As strict. It does not model denials by revocation, and did not before. |
+| The expected failures of inventory-36 and 37 | They moved with a fix, and back when that was taken out. | Unchanged |
+| `weighers-2.py` | Deleted | Its row is in `TestNoFormOfAnAmountHidesASplitAccount`. |
+| `mustStopTwoRevokedVoters`, the registry's test, those of `bulk`, CI's lanes | A shared helper, more cases, one more lane | As strict or stricter |

@@ -48,4 +48,16 @@ To wait for any further party, or for a lease's renewal, stops it whenever that 
 Disks in place of memory change nothing: the first run is then two reboots beside notaries that were cut off, and a third voter that lost its data.
 
 So a system can have only two of these: it replaces two lost notaries, it goes on when two silent ones return, and it never forks after such a restore.
-No other model has yet tried to refute this, so it stays a known issue.
+Another model [refuted this](../limits.md#later-arguments), except where no restart or clock shows the outage: the first run need not go on. So it stays a known issue.
+
+## A test of the last fix
+
+That model also tried 64392460 on real processes.
+
+| trial | result |
+|---|---|
+| Only one old notary has heard. It is there at once, or starts or wakes 0.5 to 7 s after the voters. | No second receipt in 8 runs. With neither having heard, there was one in both runs. |
+| Both have heard, and a relay delays only the questions for handovers. | **A fork** in 3 runs of 3 at 4 s. None in 4 runs at 0 or 1 s. |
+| A sound voter is an epoch behind its own notary, and was killed, paused or rebooted. | It went on in all 4 runs. |
+| 97 kills, pauses, wipes and power cuts under load | The log went on each time, and every voter served each receipted command. No voter took itself for a snapshot, and only wipes and power cuts cost a key. |
+| A voter restarts while the third is down, and its notary's answer stops after its first bytes. | The next receipt took 7.8 s, for 2.3 s without the fix, in 3 runs each. That is a further cost. An answer that never begins cost nothing. |

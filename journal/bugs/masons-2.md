@@ -15,7 +15,7 @@
 
 **Why no system could do better.** Take any system that may prune what is durable in the archive. Stop its processes. Somebody copies the archive, deletes the original, and the power fails. The system took no step in between, and no medium has the bytes. That is "every copy is gone".
 Running processes do not help: they have not been told the new place, and the cut can come before their next step. Waiting for the sync before readiness changes nothing, since the original is gone by then. A command that moves the archive would be safe, but so is the manual's `sync`, and neither stops an `mv`.
-A model that tried to refute the first argument found it to stand for `mv` itself. Nobody has yet tried this one, so it stays a known issue.
+A model that tried to refute the first argument found it to stand for `mv` itself. Another found this one to [stand only for a user who overrides permissions](../limits.md#later-arguments), so it stays a known issue.
 
 **Test.** `TestAnArchiveThatWasJustCopiedIsMadeDurable` in `internal/retention`. `TestAnArchiveThatWasJustMovedOutlastsAPowerCutBeforeAnyNodeUsesIt` shows the first case on a loop device, and is expected to fail.
 
