@@ -132,6 +132,8 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		notaries, flags = r.planNotaries(names[:3])
 		args = append(args, flags...)
 		r.unattended.Store(r.plan.Notaries)
+	} else if r.tally(ctx, "init", "--no-notaries", "--help") == nil { // A release that has notaries must be told to go without.
+		args = append(args, "--no-notaries")
 	}
 	for i, name := range names {
 		role := "--learner"
