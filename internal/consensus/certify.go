@@ -231,7 +231,7 @@ func (c *Core) rebase(top *link) {
 		l.holdThrough(l.certified)
 	}
 	if c.foresees() {
-		c.remember(top.members)
+		c.passMembership(top.members)
 	} else if top.members != c.members {
 		c.takeMembership(top)
 	}

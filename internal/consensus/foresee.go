@@ -1,6 +1,9 @@
 package consensus
 
-import "tally/verify"
+import (
+	"tally/internal/consensus/rollback"
+	"tally/verify"
+)
 
 // An unattended start needs the word of a voter that has lost its disk (R17). If seats have changed hands or addresses since the end
 // of its log, it could give that only once it had copied the rest. So it takes its place in a membership that a peer has proved.
@@ -19,6 +22,13 @@ func (c *Core) Foresee(m verify.Membership) {
 
 // foresees reports that the membership is ahead of the log.
 func (c *Core) foresees() bool { return c.base.members.Epoch < c.members.Epoch }
+
+// passMembership follows one that lies before the foreseen one. If it lists this process's key, another has replaced that since.
+// The disk erases a replaced key (R8), so to ask for it again would seat a voter that cannot sign.
+func (c *Core) passMembership(m verify.Membership) {
+	c.remember(m)
+	c.displaced = c.displaced || rollback.Lists(m, c.key)
+}
 
 func sameHolders(m, n verify.Membership) bool {
 	for i, seat := range m.Seats {

@@ -154,3 +154,42 @@ func TestTheLoneVotesOfAnIdleLeaderAreNoLoss(t *testing.T) {
 	switchOn(s.machines...)
 	s.wantReceipts(5*time.Second, s.machines...)
 }
+
+// The voter is off from the moment that its key is listed. Another host takes the seat, and moves it. The first then foresees that move.
+func TestAVoterThatForeseesAMembershipDoesNotAskAgainForAKeyThatWasReplaced(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	first, listed := s.machines[c], s.report(a).Membership.Seats[c].Key
+	first.crash()
+	first.disk, first.whole = disk{}, nil
+	first.harm()
+	if !s.runUntil(s.now+5*time.Second, func() bool { return s.truth.members().Seats[c].Key != listed }) || first.core.Disk().Proven {
+		t.Fatalf("the voter was to be readmitted, and not to know it yet:\n%s", s.describe())
+	}
+	first.halt()
+
+	second := s.addMachine(first.identity)
+	second.notary = first.notary
+	s.link(second.place, a, 22*ms)
+	s.link(second.place, b, 28*ms)
+	second.start()
+	s.pass(3 * time.Second)
+	s.move(second)
+	s.pass(time.Second)
+	if s.report(a).Membership.Seats[c].Address == first.identity {
+		t.Fatalf("the seat has not moved:\n%s", s.describe())
+	}
+	second.halt()
+
+	switchOn(first)
+	s.every(time.Second, func() bool { // as package voter does once the holder has gone
+		if first.process != nil && first.core.Report().State == consensus.StateDisplaced {
+			first.crash()
+		}
+		return true
+	})
+	s.wantReceipts(10*time.Second, s.machines[:c+1]...)
+	s.machines[b].halt()
+	s.pass(time.Second) // for what b has signed
+	s.wantReceipts(5*time.Second, s.machines[a], first)
+}
