@@ -38,3 +38,14 @@ func TestTheLogGoesOnAfterAPowerCutThatCostsABusyLeaderItsDisk(t *testing.T) {
 	switchOn(s.machines...)
 	s.showUnlessItGoesOn()
 }
+
+// In each, a voter that has gone back asks for its next notary's key, and is refused. That key is then listed, while only one peer is assured.
+func TestTheLogGoesOnAfterAVoterLosesTheKeyOfItsNextNotary(t *testing.T) {
+	for _, seed := range []uint64{740008424, 740090377} {
+		if r := Run(seed, NotarisedSitting, nil); r.Promise == "liveness" {
+			knownbugs.Show(t, "seed %d: %s", seed, r.Detail)
+		} else if r.Promise != "" {
+			t.Fatalf("seed %d: %s: %s", seed, r.Promise, r.Detail)
+		}
+	}
+}
