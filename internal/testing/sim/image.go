@@ -66,6 +66,7 @@ func (m *machine) revertTo(i *image) {
 		m.whole = i.whole
 	}
 	m.harm()
+	m.noteRevert()
 	if m == w.clocks.second && (i.process == nil || !i.process.core.Report().Clock.Seconded) { // as at a start
 		m.skew = 0
 	}

@@ -123,7 +123,10 @@ func (m *machine) introduction() notary.Introduction {
 }
 
 // harm notes that a machine, its notary or a copy of it has gone back. Any record that it has opened so far may then refuse it.
-func (m *machine) harm() { m.harmed, m.unharmed = true, nil }
+func (m *machine) harm() {
+	m.harmed, m.unharmed = true, nil
+	m.noteHarm()
+}
 
 // refused erases the keys, as the voter does. No crash, power cut or failing notary may bring a true disk to that.
 func (m *machine) refused(how string, by notary.Binding) {
@@ -133,6 +136,7 @@ func (m *machine) refused(how string, by notary.Binding) {
 		w.fail("liveness", "its notary refuses the true disk of %s", m.identity)
 	}
 	m.disk.keys, m.whole = nil, nil
+	delete(w.reverts, m)
 }
 
 // doomed reports that a disk that has gone back is yet to lose its key, or may once a late call has arrived.

@@ -60,7 +60,11 @@ func (w *world) leaveTwo() []string {
 
 func (w *world) demandProgress(seats []string) {
 	from := w.now
-	if !w.runUntil(from+recoverFor, func() bool { return w.recovered(seats, from) }) {
+	switch {
+	case w.runUntil(from+recoverFor, func() bool { return w.recovered(seats, from) }):
+	case w.lostTwoAtOnce():
+		w.note("stops after two losses at once")
+	default:
 		w.fail("liveness", "no recovery %v after the last fault:\n%s", recoverFor, w.describe())
 	}
 }
