@@ -7,6 +7,8 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"tally/internal/base/wait"
 	"tally/internal/net/enrol"
@@ -23,6 +25,31 @@ func (s *Service) keepLoggingBars(ctx context.Context) {
 		digest := s.credentials.Status().TrustDigest
 		if digest != logged && s.Replica.Facts().Listing() && s.holdsASeat() && s.logBars(ctx) == nil {
 			logged = digest
+		}
+	}
+}
+
+// keepReminding calls remind while that is due, until ctx ends. Its pauses grow as a renewal's do, and begin anew when
+// the log moves after a standstill: the voters may have come back without a revocation that this node alone has kept.
+func keepReminding(ctx context.Context, logTime func() int64, due func() bool, remind func(context.Context)) {
+	for ctx.Err() == nil {
+		stretch, end := context.WithCancel(ctx)
+		var reminding sync.WaitGroup
+		reminding.Go(func() { keepRenewed(stretch, due, func(context.Context, bool) { remind(ctx) }) })
+		awaitEndOfStandstill(ctx, logTime)
+		end()
+		reminding.Wait()
+	}
+}
+
+// awaitEndOfStandstill returns once log time has stood for longer than lagging and then moved, or ctx has ended.
+func awaitEndOfStandstill(ctx context.Context, logTime func() int64) {
+	for seen, moved := logTime(), time.Now(); wait.Sleep(ctx, renewalPause/2); {
+		if now := logTime(); now != seen {
+			if time.Since(moved) > lagging {
+				return
+			}
+			seen, moved = now, time.Now()
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (s *Service) Run(ctx context.Context) error {
 		renewing.Go(func() { s.keepProvingRevocations(ctx) })
 	}
 	renewing.Go(func() {
-		keepRenewed(ctx, s.Keeper.HasReminder, func(ctx context.Context, _ bool) { s.Keeper.Remind(ctx) })
+		keepReminding(ctx, func() int64 { return s.Replica.View().Time }, s.Keeper.HasReminder, s.Keeper.Remind)
 	})
 	for facts := range s.Replica.WatchFacts(ctx, verify.FactTrust) {
 		s.learn(facts)

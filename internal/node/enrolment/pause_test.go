@@ -2,6 +2,7 @@ package enrolment
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,5 +27,32 @@ func TestOnlyARenewalThatFailsLengthensThePause(t *testing.T) {
 	}
 	if tries := renewalsIn(t, 0); tries > 30 {
 		t.Errorf("with no success, it tried %d times", tries)
+	}
+}
+
+// remindersAround returns when a node tries in vain to tell the voters, counted from the end of ten minutes in which the log stood.
+func remindersAround(t *testing.T) (tries []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(10 * time.Minute)
+		ctx, cancel := context.WithDeadline(t.Context(), back.Add(10*time.Minute))
+		defer cancel()
+		logTime := func() int64 { return max(time.Since(back).Milliseconds(), 0) }
+		keepReminding(ctx, logTime, func() bool { return true }, func(context.Context) { tries = append(tries, time.Since(back)) })
+	})
+	return tries
+}
+
+func TestRemindersBeginAnewWhenTheLogMovesAfterAStandstill(t *testing.T) {
+	firsts := map[time.Duration]bool{}
+	for range 100 {
+		tries := remindersAround(t)
+		first, _ := slices.BinarySearch(tries, 0)
+		if after := tries[first:]; after[0] > 2*time.Second || after[1] > 5*time.Second || len(tries) > 60 {
+			t.Fatalf("it tried %d times, and once the log ran after %v", len(tries), after)
+		}
+		firsts[tries[first].Round(renewalPause/10)] = true
+	}
+	if len(firsts) < 5 {
+		t.Errorf("a hundred learners all called at %v", firsts)
 	}
 }

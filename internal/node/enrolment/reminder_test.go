@@ -47,25 +47,31 @@ func (c cluster) awaitLoggedRevocation(folder string) {
 	}
 }
 
+// revokeAndHaveTheVotersForget stops the voters, and returns the folder of a user whose revocation only the other nodes have.
+func (c cluster) revokeAndHaveTheVotersForget() string {
+	alice, a := c.issue("alice"), c.Voters[0]
+	caFile := filepath.Join(a.Dir, pki.CAFile)
+	before := logtest.Must(os.ReadFile(caFile))
+	c.Voters[1].Stop()
+	c.Voters[2].Stop()
+	c.failsAtBank(exitUnavailable, "revoke alice --timeout 2s", "NOT logged")
+	testkit.Must(c.t, os.WriteFile(caFile, logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
+	c.awaitEndOf(alice, slices.Concat(c.Voters[:1], c.Notaries, c.Learners)...)
+	a.Stop()
+	testkit.Must(c.t, os.WriteFile(caFile, before, 0o600))
+	for _, dir := range []string{a.Dir, a.DataDir} {
+		for _, file := range logtest.Must(filepath.Glob(filepath.Join(dir, "trust.*"))) {
+			testkit.Must(c.t, os.Remove(file))
+		}
+	}
+	return alice
+}
+
 func TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt(t *testing.T) {
 	for name, options := range map[string]testcluster.Options{"notaries": {Notaries: true}, "a learner": {Learners: 1}} {
 		t.Run(name, func(t *testing.T) {
 			c := startWith(t, options)
-			alice, a := c.issue("alice"), c.Voters[0]
-			caFile := filepath.Join(a.Dir, pki.CAFile)
-			before := logtest.Must(os.ReadFile(caFile))
-			c.Voters[1].Stop()
-			c.Voters[2].Stop()
-			c.failsAtBank(exitUnavailable, "revoke alice --timeout 2s", "NOT logged")
-			testkit.Must(t, os.WriteFile(caFile, logtest.Must(os.ReadFile(filepath.Join(c.bank, pki.CAFile))), 0o600))
-			c.awaitEndOf(alice, slices.Concat(c.Voters[:1], c.Notaries, c.Learners)...)
-			a.Stop()
-			testkit.Must(t, os.WriteFile(caFile, before, 0o600))
-			for _, dir := range []string{a.Dir, a.DataDir} {
-				for _, file := range logtest.Must(filepath.Glob(filepath.Join(dir, "trust.*"))) {
-					testkit.Must(t, os.Remove(file))
-				}
-			}
+			alice := c.revokeAndHaveTheVotersForget()
 			c.startVoters()
 			c.awaitLoggedRevocation(alice)
 			c.mustBeShutOut(alice)
