@@ -4,5 +4,5 @@
 - **Showed** after all three voters were replaced, with a learner that lacked the old entries as the only live address.
 - **Cause.** That of [drovers-5](drovers-5.md). The tail also made its list of voters only once.
 - **Fix.** The same, and the list is made again after each failure.
-- **Test.** That of drovers-5 covers the shared call. This case has only the tester's script.
+- **Test.** `TestATailFindsThePresentVotersForEntriesThatItsOnlyNodeLacks` in `client`. With the fix taken out of the tail, it dials the retired voters until it gives up.
 - **Cost.** None more.

@@ -23,3 +23,8 @@ That [lead](tremors-1.md) was not reproduced. Voters 300 ms apart, with 40 ms of
 
 In the simulator, with stalled connections, pauses and slow disks on that path, the longest of six runs was 2.6 s.
 One lead is left. While no quorum answers, each hedge opens further slots, up to 1,152, and repeats them all. That may fill the 4,096 messages that can wait for a sync, and a voter then abstains.
+
+A later try in the simulator had that path and 750 commands/s, and every 3 s paused voters and stalled connections for up to 0.4 or 2.5 s. With syncs of up to 20 or 300 ms, the longest gap of four runs of 36 s was 3.2 s. With syncs of up to 1.5 s, one run had 4.7 s.
+The simulator charges nothing for computing, so it cannot show a stall that feeds on a lack of processor time.
+
+It has no expected failure. No known input brings it about, so a test could only load the host and assert a speed. That would fail on any busy machine, with this bug or without it. Nothing shows that it is gone, so its row stays.

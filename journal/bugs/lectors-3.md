@@ -4,5 +4,5 @@
 - **Showed** as exit 3 from `tally audit --node`. `tally prove` also printed the wrong size of the tree.
 - **Cause.** The audit read up to the certificate's size, whose end the learner holds back.
 - **Fix.** It reads up to the verified index, and `prove` prints the certificate's size.
-- **Test.** Only the tester's script, which now passes. The project has no test of it yet.
+- **Test.** `TestALearnerThatIsCutOffInsideABlockIsAuditedUpToItsVerifiedIndex` in `internal/ops/audit`, with a stand-in for such a learner before a real voter. It fails with either half of the fix taken out. The tester's script passes too.
 - **Cost.** None.

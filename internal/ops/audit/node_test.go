@@ -70,11 +70,19 @@ func (l liar) Tail(ctx context.Context, r *tallyv1.TailRequest, stream tallyv1co
 
 // serve returns the address of the liar, which acts with a learner's credential.
 func (l liar) serve(t *testing.T, learner config.Party, upstream string) string {
-	node, rpc, mux := learner.Transport(nil), connect.NewServer(), http.NewServeMux()
-	web := node.HTTPClient()
+	l.upstream = logAt(t, learner, upstream)
+	return serveLog(t, learner, l)
+}
+
+func logAt(t *testing.T, caller config.Party, address string) tallyv1connect.LogServiceClient {
+	web := caller.Transport(nil).HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
-	l.upstream = tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+upstream)))
-	tallyv1connect.RegisterLogServiceHandler(rpc, l)
+	return tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address)))
+}
+
+func serveLog(t *testing.T, learner config.Party, log tallyv1connect.LogServiceHandler) string {
+	node, rpc, mux := learner.Transport(nil), connect.NewServer(), http.NewServeMux()
+	tallyv1connect.RegisterLogServiceHandler(rpc, log)
 	connecthttp.Mount(mux, rpc)
 	node.Handle(transport.Read, func(conn *transport.Conn) {
 		framedrpc.Serve(t.Context(), conn, rpc, func(string, []byte) bool { return false })
