@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tally/client"
@@ -28,8 +29,38 @@ func (o *inDoubt) SubmitAsync(ctx context.Context, c client.Command, done func(c
 	if c.ID != o.denied {
 		return o.world.SubmitAsync(ctx, c, done)
 	}
-	done(client.Receipt{Result: o.ledger.Deny(new(machine.Step), user, c.Data)}, nil)
+	done(client.Receipt{Result: o.ledger.Deny(new(machine.Step), user, c.Data), Certificate: new(verify.Certificate)}, nil)
 	return nil
+}
+
+// slowHost has a clock that is behind the log's, and its second line is denied.
+type slowHost struct {
+	*world
+	behind time.Duration
+	sent   int
+}
+
+func (h *slowHost) SubmitAsync(ctx context.Context, c client.Command, done func(client.Receipt, error)) error {
+	h.pass(time.Now().Add(h.behind).Sub(h.now))
+	h.idsBehind = h.now.Add(time.Millisecond).Sub(time.UnixMilli(c.ID.Time()))
+	if h.sent++; h.sent != 3 {
+		return h.world.SubmitAsync(ctx, c, done)
+	}
+	step := machine.Step{Time: h.now.UnixMilli(), IDTime: c.ID.Time()}
+	done(client.Receipt{Result: h.ledger.Deny(&step, user, c.Data), Certificate: &verify.Certificate{Tail: verify.Tail{Time: step.Time}}}, nil)
+	return nil
+}
+
+func TestADeniedLineIsPaidByTheSameRunOnASlowClock(t *testing.T) {
+	t.Parallel()
+	for _, behind := range []time.Duration{time.Second, 20 * time.Second, 3 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, newest)
+			time.Sleep(time.Until(w.now))
+			w.want(through(&slowHost{world: w, behind: behind}, w.job("may", "1,2,1,A 1,2,2,B 1,2,4,C")), "ok, 3 booked, 0 before, 0 refused")
+			w.wantPaid(2, 7)
+		})
+	}
 }
 
 func TestARunGoesOnAfterALineThatTheLedgerNeverGot(t *testing.T) {
