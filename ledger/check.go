@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"tally/verify"
 )
 
 // Check says why the ledger would refuse a command as [Invalid] whatever its state, or returns nil.
@@ -31,16 +33,19 @@ func isLetterOrDigit(b byte) bool {
 	return 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9'
 }
 
-// checkName is the rule for the names in credentials. It is written out here because the ledger's rules must never change.
+// checkName is the rule for the names of owners. It is written out here because the ledger's rules must never change.
 func checkName(field, name string) error {
 	valid := name != "" && len(name) <= MaxName && isLetterOrDigit(name[0])
 	for i := 1; valid && i < len(name); i++ {
 		valid = isLetterOrDigit(name[i]) || strings.IndexByte("._@-", name[i]) >= 0
 	}
-	if !valid {
-		return fmt.Errorf("no credential can have the %s %.80q: a name is 1 to %d letters, digits and . _ @ -, and starts with a letter or digit", field, name, MaxName)
+	if valid {
+		return nil
 	}
-	return nil
+	if owner := verify.Owner(name); owner != name && checkName(field, owner) == nil {
+		return fmt.Errorf("the %s %.80q has a +, and the ledger knows such a credential only by its owner: give the owner, %q", field, name, owner)
+	}
+	return fmt.Errorf("no credential can have the %s %.80q: a name is 1 to %d letters, digits and . _ @ -, and starts with a letter or digit", field, name, MaxName)
 }
 
 func checkOptionalName(field, name string) error {

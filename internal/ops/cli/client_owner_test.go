@@ -21,4 +21,13 @@ func TestANameWithAPlusActsForItsOwner(t *testing.T) {
 
 	s.MustRun("return", "2", "A", "2", "--submitter", "ann+till")
 	s.wantBalance(2, 3)
+
+	for _, hold := range []string{"H", "I"} {
+		s.MustRun(as("ann+till", "hold", high, "2", "9", "--reference", hold, "--for", "1h")...)
+	}
+	s.want(2, "no credential can have", as("ann", "void", "H", "--placer", "+till")...)
+	s.MustRun(as("ann", "post", "H", "4", "--placer", "ann+till")...)
+	s.MustRun("void", "I", "--placer", "ann+till")
+	s.wantBalance(2, 7)
+	s.want(2, `give the owner, "ann"`, "mandate", "2", "ann+till", "5")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
@@ -49,7 +50,7 @@ func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
 		if index, isIndex := asIndex(p.args[0]); isIndex && !*byReference && *placer == "" {
 			return ledger.HoldID{Index: index}
 		}
-		return ledger.HoldID{Reference: p.args[0], Placer: *placer}
+		return ledger.HoldID{Reference: p.args[0], Placer: cmp.Or(verify.Owner(*placer), *placer)} // "+x" must not pass for no placer.
 	}
 }
 
