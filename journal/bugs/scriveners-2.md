@@ -7,6 +7,9 @@
   `tally bulk` sends a begin or a halt again that was denied in this way. It had blamed the bounds for the one, and believed the other.
 - **Tests.** `ledger/denial_test.go`, `TestADeniedTryEndsTheEarlierOnesAndARevokedNameHoldsUpNoLaterOne` and `TestARunGoesOnAfterALineThatTheLedgerNeverGot` were seen to fail without the fix and pass with it. So was the tester's script.
 - **Cost.** A revoked key's command that a voter took before it knew of the revocation displaces the owner's tries of that reference that are already under way.
-  If the name has another key, nothing tells the thief from the holder on a fast clock, so its id's date counts: the reference can be held up until a minute after the voter took it, as by a key that is not yet revoked.
+  If the name has another key, nothing tells the thief from the holder on a fast clock, so its id's date counts: the reference can be held up for the deduplication window after the voter took it, a minute by default, as by a key that is not yet revoked.
   Not counting that date would let such a holder pay twice. If the name has no key, the date does not count, and no later try is held up.
-- **Not covered.** A `displaced` try raises no refusal, or a sender on a slow clock would never get through.
+  That is open as `scriveners-2-ahead`, and `TestARevokedKeysIDThatIsDatedAheadHoldsUpNoLaterTry` shows it.
+  On a slow clock `tally bulk` must wait before it sends a denied line again: see [curators-3](curators-3.md).
+- **Not covered.** A `displaced` try raises no refusal, or a sender on a slow clock would never get through. So it does not end an unknown try from another host that is dated after the last refusal.
+  That is open as `scriveners-2-displaced`, and `TestADisplacedTryEndsAnEarlierTryFromAnotherHost` shows it. Neither gap has been shown on running processes.
