@@ -172,8 +172,8 @@ func (r *Rig) newMachine(target record.Target, place int) (*node, error) {
 	n := &node{Target: target, place: place, folder: r.bank("nodes", target.Name), marks: filepath.Join(r.marks, target.Name)}
 	n.host = &network.Host{Name: n.Name, Address: n.Address}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.folder, "trace"), Traced: true}
-	n.service = &process.Service{Program: r.release(), Start: n.host.Start, Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
-	n.earlier.Store(n.service.Program != r.plan.Binary)
+	n.service = &process.Service{Start: n.host.Start, Log: filepath.Join(r.Dir, n.Name+".log"), Crashed: func(err error) { n.exit.Store(&err) }}
+	r.setBuild(n, r.release())
 	var region scenario.Region
 	if !n.Learner {
 		region = scenario.Regions[place]

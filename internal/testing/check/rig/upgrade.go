@@ -72,4 +72,9 @@ func (s step) restartWith(n *node, binary string) {
 func (r *Rig) setBuild(n *node, binary string) {
 	n.service.Program = binary
 	n.earlier.Store(binary != r.plan.Binary)
+	if r.plan.Earlier != "" {
+		r.record.Update(func() {
+			r.record.Installs = append(r.record.Installs, record.Install{Node: n.Name, At: record.Now(), Earlier: binary != r.plan.Binary})
+		})
+	}
 }
