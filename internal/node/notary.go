@@ -24,6 +24,8 @@ import (
 	"tally/internal/notary"
 	"tally/internal/notary/registry"
 	"tally/internal/notary/remote"
+	"tally/internal/storage/disk"
+	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -38,6 +40,9 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	if errors.Is(err, registry.ErrLost) {
 		return fmt.Errorf("%w\nIf its volume is not mounted, mount it. If the data is gone for good, restore no copy, and run: tally notary reset --config FOLDER", err)
 	} else if err != nil {
+		if disk.IsUnreadable(err) {
+			store.ReportFailedDisk(n.alarms, err)
+		}
 		return err
 	}
 	defer func() { err = errors.Join(err, records.Close()) }()
@@ -67,6 +72,7 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 			return nil
 		case <-records.Failed():
 			_, failure := records.ID()
+			store.ReportFailedDisk(n.alarms, failure)
 			return fmt.Errorf("the disk failed, so this notary stops without answering for what it was writing; check the disk and start it again: %w", failure)
 		}
 	})

@@ -163,6 +163,32 @@ func TestADiskThatFailsJustBeforeItsStoreClosesRaisesTheAlarm(t *testing.T) {
 	}
 }
 
+func TestADiskThatFailsWhileItsStoreOpensRaisesTheAlarm(t *testing.T) {
+	h, used := newHistory(100, 20), disk.NewMem()
+	testkit.Must(t, h.vote(h.options(used), new(promised)))
+	for _, cause := range []error{syscall.EIO, syscall.ENOSPC} {
+		for failing, opened := 0, false; !opened; failing++ {
+			fsys, ops := used.Clone(), 0
+			fsys.SetHook(func(disk.Op, string) error {
+				if ops++; ops > failing {
+					return cause
+				}
+				return nil
+			})
+			o := h.options(fsys)
+			o.Manual = true
+			s, err := Open(o)
+			if opened = err == nil; hasAlarm(o, "disk_failed") != (!opened && !disk.IsFull(cause)) {
+				t.Errorf("after %d operations Open gave %v, and the alarms are %v", failing, err, o.Alarms.List())
+			}
+			if opened {
+				fsys.SetHook(nil)
+				_ = s.Close()
+			}
+		}
+	}
+}
+
 func TestFailedSyncIsFinal(t *testing.T) {
 	h, fsys := newHistory(100, 20), disk.NewMem()
 	s := open(t, h.options(fsys))

@@ -194,6 +194,9 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	if err := s.recover(firstLook); err != nil {
 		s.cancel()
+		if s.log != nil && !o.ReadOnly {
+			s.reportFailure()
+		}
 		return nil, errors.Join(fmt.Errorf("data folder %s: %w", o.Dir, err), s.release())
 	}
 	s.recallFalsePacks()

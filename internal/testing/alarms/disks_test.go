@@ -81,6 +81,26 @@ func TestADiskThatFailsAWrite(t *testing.T) {
 	load.Finish()
 }
 
+func TestANotarysDiskThatFails(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Notaries: true})
+	c.Notaries[1].Stop()
+	running := newHost(t, c, c.Notaries[1])
+	running.role = pki.Notary
+	running.fail("write", "records", syscall.EIO)
+	running.start()
+	c.Voters[1].Stop()
+	c.Voters[1].Start()
+	running.AwaitLoggedAlarm("disk_failed")
+
+	c.Notaries[0].Stop()
+	starting := newHost(t, c, c.Notaries[0])
+	starting.role = pki.Notary
+	starting.fail("sync", "", syscall.EIO)
+	starting.start()
+	starting.AwaitLoggedAlarm("disk_failed")
+}
+
 // alone returns a learner that holds a payment among many entries, with every node stopped.
 func alone(t *testing.T) (*testcluster.Cluster, *testcluster.Node, client.Receipt) {
 	t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/net/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
@@ -31,6 +32,7 @@ type host struct {
 	crowded  atomic.Bool  // the disk reports 1% free
 	ahead    atomic.Int64 // of the true time
 	oneClock bool
+	role     pki.Roles // needed only for a notary
 	stop     func()
 }
 
@@ -62,7 +64,7 @@ func (h *host) start() {
 	var running sync.WaitGroup
 	running.Go(func() {
 		err := node.Run(ctx, node.Config{
-			Settings: h.settings, MachineName: ledger.Name, Machine: ledger.Factory, Logger: logger, FS: hostDisk{h.disk, &h.crowded},
+			Role: h.role, Settings: h.settings, MachineName: ledger.Name, Machine: ledger.Factory, Logger: logger, FS: hostDisk{h.disk, &h.crowded},
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())) }, OneClock: h.oneClock,
 		})
 		logger.Warn("ended", "error", err)
