@@ -3,13 +3,11 @@ package bulkfile
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/currency"
-
+	"tally/internal/api/gen/tallyv1"
 	"tally/ledger"
 )
 
@@ -105,11 +103,6 @@ func (d *decoder) joinCells(r *row, at, end int) (joined joinedCell, differs boo
 	return joined, true
 }
 
-// significantDigits are the same for two sums that may be equal, whatever their notation and unit.
-func significantDigits(sum string) string {
-	return strings.Trim(strings.Join(strings.FieldsFunc(mantissa(sum), notDigit), ""), "0")
-}
-
 // withPayableAmounts puts 1 for each sum from a cell on that could not be paid as it is written. Its row may be meant all the same.
 func (t *table) withPayableAmounts(cells []string, from int) []string {
 	for i := from; i < len(cells); i++ {
@@ -124,26 +117,6 @@ func (t *table) withPayableAmounts(cells []string, from int) []string {
 	return cells
 }
 
-// exponent ends a number in scientific notation.
-var exponent = regexp.MustCompile(`[.,]?[Ee][+-]?\d+$`)
-
-// mantissa is a cell from its first digit to its last, without an exponent.
-func mantissa(cell string) string {
-	return exponent.ReplaceAllString(strings.TrimFunc(cell, notDigit), "")
-}
-
-// isSum says that a cell is one number, in any notation, with no word beside it but a currency.
-// So it takes every amount under any flags, and also US$75, 75 EUR, (75), 75.- and 1.2E+03, which are no amounts.
-func isSum(cell string) bool {
-	if (Format{}).readings(mantissa(cell)) == nil {
-		return false
-	}
-	beside := strings.Replace(cell, strings.TrimFunc(cell, notDigit), "", 1)
-	letters := strings.Join(strings.FieldsFunc(beside, func(r rune) bool { return !unicode.IsLetter(r) }), "")
-	_, err := currency.ParseISO(letters)
-	return letters == "" || err == nil || strings.ContainsFunc(cell, func(r rune) bool { return unicode.Is(unicode.Sc, r) })
-}
-
 // paysOtherwise judges a row's cells without those after at and before end. Text stands beside a reference in most rows, so
 // another reference alone counts only for an ignored number, or prose.
 func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
@@ -153,16 +126,39 @@ func (d *decoder) paysOtherwise(r *row, cells []string, at, end int) bool {
 	if isText(column) && !telling && !slices.ContainsFunc(d.columns[at+1:len(r.cells)], isNumeric) {
 		return false
 	}
-	fields, err := d.command(cells)
-	if err != nil {
-		return false
-	}
-	other := check(fields)
+	other := d.payment(cells)
 	if other.err != nil || !isText(column) {
 		return other.err == nil
 	}
 	own := check(r.fields)
 	return own.err == nil && (ledger.ContentsOf(other.plain) != ledger.ContentsOf(own.plain) || telling && (other.reference != own.reference || !isRemark(column)))
+}
+
+// payment reads what some cells would pay. Their author may have meant it even if its reference or date would be refused.
+// Only a cell that is not of its column's kind, such as a word for a date, shows that they were not meant so.
+func (d *decoder) payment(cells []string) checked {
+	if at := slices.Index(d.columns[:len(cells)], "date"); at >= 0 && isDate(cells[at]) {
+		cells = slices.Clone(cells)
+		cells[at] = ""
+	}
+	fields, err := d.command(cells)
+	if err != nil {
+		return checked{err: err}
+	}
+	found := check(fields)
+	if found.err != nil {
+		found = check(&tallyv1.LedgerCommand{Kind: fields.GetKind(), Reference: &tallyv1.Reference{Text: "any"}})
+		found.reference = fields.GetReference().GetText()
+	}
+	return found
+}
+
+// isDate says that a cell is a date under some flags.
+func isDate(cell string) bool {
+	return cell != "" && slices.ContainsFunc([]string{"dmy", "mdy"}, func(order string) bool {
+		_, err := Format{DateOrder: order}.date(cell)
+		return err == nil
+	})
 }
 
 func isNumeric(column string) bool {
@@ -177,6 +173,8 @@ func (f Format) decimalMarkOf(text, column string) string {
 		text, f.Decimals = strings.TrimPrefix(text, "-"), new(18)
 	} else if rest, padded := strings.CutPrefix(text, "0"); padded && isAccount(column) {
 		text = "1" + rest // 012,345 is grouped as any other.
+	} else if !isAccount(column) && namesCurrency(text) {
+		text = strings.TrimFunc(text, notDigit)
 	}
 	if (Format{DecimalMark: "."}).readings(withoutCurrency(text)) != nil {
 		return "."

@@ -96,3 +96,35 @@ func TestATotalThatBothReadingsMayHaveSettlesNothing(t *testing.T) {
 		wantOutcome(t, row+memo+"\n", Format{Total: "500"}, "1 lines")
 	}
 }
+
+func TestNoCurrencyOrScriptHidesASplitCell(t *testing.T) {
+	const header = "from,to,amount,memo\n"
+	for _, sum := range []string{
+		"75 kr", "kr. 75", "75 zł", "75 Kč", "Rs. 75", "Rs.75/-", "Fr. 75.–", "RM75", "R75", "Q 75", "S/ 75", "75 руб.", "75円", "75 रु", "75 د.إ",
+		"75 VES", "XCG 75", "75 sle", "０７５", "７５．５０", "٧٥", "७५",
+	} {
+		wantOutcome(t, header+"7000,101,500,"+sum+"\n", Format{}, "line 2: its to could be 101 or 101,500")
+		wantOutcome(t, header+"7000,101,500,"+sum+"\n", Format{Total: "500"}, "1 lines")
+		wantOutcome(t, header+"7000,1001,5000,"+sum+"\n", Format{}, "1 lines")
+	}
+	wantOutcome(t, header+"7000,101,500,５００\n", Format{Total: "500"}, "line 2: its to could be 101 or 101,500")
+	for _, currency := range []string{" kr", " EUR", "円"} {
+		wantOutcome(t, header+"7000,1001,1,200"+currency+"\n", Format{}, "line 2: its amount could be 1 or 1,200"+currency)
+	}
+	wantOutcome(t, header+"7000,1001,$500,10 kg\n", Format{Decimals: new(2)}, "1 lines")
+	for _, memo := range []string{"Q1", "P12", "4L", "SR-17", "INV 75", "Rm 12", "10 ft", "12 Jan", "200 kg", "3月"} {
+		wantOutcome(t, header+"7000,101,500,"+memo+"\n7000,1001,1,"+memo+"\n", Format{}, "2 lines")
+	}
+}
+
+func TestNoFaultOfAReferenceOrDateHidesASplitAccount(t *testing.T) {
+	const header = "type,timeout,from,to,amount,reference,date,memo\n"
+	for _, row := range []string{
+		",,7000,101,500,75,,2027-01-05", ",,7000,101,500,75,,01/02/2027", "hold,1h,7000,101,500,75",
+	} {
+		wantOutcome(t, header+row+"\n", Format{}, "line 2: its to could be 101 or 101,500")
+		wantOutcome(t, header+row+"\n", Format{Total: "500"}, "1 lines")
+	}
+	wantOutcome(t, "from,to,amount,reference,memo\n7000,101,500,75,"+strings.Repeat("x", 200)+"\n", Format{}, "line 2: its to could be 101 or 101,500")
+	wantOutcome(t, header+",,7000,101,500,75,,rent\n,,7000,101,500,76,2027-01-05\nhold,1h,7000,101,500,INV-1\n", Format{}, "3 lines")
+}
