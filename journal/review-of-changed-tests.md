@@ -64,7 +64,7 @@ With the fix of [jurors-3](bugs/jurors-3.md) taken out, the new test failed 10 o
 
 ## From 40ff5f44 on, and two older changes
 
-A model that wrote none of them read every change to an existing test, the simulator and the checker, up to 89f8d902. It ran only what a row says.
+A model that wrote none of them read every change to an existing test, the simulator and the checker, up to 73a866de. It ran only what a row says.
 
 | test | change | verdict |
 |---|---|---|
@@ -81,3 +81,7 @@ A model that wrote none of them read every change to an existing test, the simul
 | The expected failures of inventory-36 and 37 | They moved with a fix, and back when that was taken out. | Unchanged |
 | `weighers-2.py` | Deleted | Its row is in `TestNoFormOfAnAmountHidesASplitAccount`. |
 | `mustStopTwoRevokedVoters`, the registry's test, those of `bulk`, CI's lanes | A shared helper, more cases, one more lane | As strict or stricter |
+| The simulator's `demandProgress` ([sim-3](bugs/sim-3.md)) | A stop is excused if a second seat was harmed before a snapshot was found out, and both are lost. | **Milder on progress, after two failing seeds.** Accepted, since a second loss may only follow a readmission, and faults and checks of safety are unchanged. But in replays of both seeds the voter that was found out had forgotten no answer or signature, and in one neither had. The excuse takes the product's word for a loss, and has no time limit, so it would also cover a key that was given up needlessly. The promises now say that any return to a snapshot can count as a loss. |
+| The simulator's `keepsKey` ([sim-keys-1](bugs/sim-keys-1.md)) | A next key of another record is judged when it is taken up, and two checks are new. | As strict. With its planted bug, both its test and seed 740089146 were seen to fail. |
+| The checker's `neverShrinks` (ea40bda0) | In an upgrade, an index may go back in an answer that the earlier release may have given, for its bug [history-1](bugs/history-1.md). | **Milder, for that release's answers alone.** Accepted: this build's answers are judged against all earlier ones, and no certificate may go back. It is wider than history-1, though. It covers any earlier release, and a node that goes back to one and states less than this build did. |
+| The checker's rig, and the helpers of the tests of alarms, audits, reminders and `bulk` | `--no-notaries` for a release that needs it, and shared set-up | Same faults and assertions |
