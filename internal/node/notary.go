@@ -49,10 +49,10 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	if err := n.recallTrust(); err != nil {
 		return err
 	}
-	if err := n.showMemberships(records); err != nil {
+	server := &remote.Server{Registry: records}
+	if err := n.showMemberships(server); err != nil {
 		return err
 	}
-	server := &remote.Server{Registry: records}
 	server.Refuse(errStarting)
 	n.transport.Handle(transport.Notary, server.Serve)
 	web := n.notaryRoutes(server)
@@ -79,10 +79,11 @@ func (n *node) serveAsNotary(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-// showMemberships makes the notary a witness also to voters whose credentials it refuses.
-func (n *node) showMemberships(records *registry.Registry) error {
+// showMemberships makes the notary a witness to the handovers that it learns, also to voters whose credentials it refuses.
+func (n *node) showMemberships(server *remote.Server) error {
 	memberships, err := enrol.RecallMemberships(filepath.Join(n.Settings.Data, "handovers.json"), n.Genesis)
-	memberships.Certified = func() []byte { return certified(records.Glance(n.Genesis.ID()).Certified) }
+	memberships.Certified = func() []byte { return certified(server.Registry.Glance(n.Genesis.ID()).Certified) }
+	server.Learned = memberships.LastHandover
 	memberships.Meet = n.Keeper.Meet
 	n.Keeper.Proved = func(history *verify.History) {
 		if err := memberships.Keep(history); err != nil {

@@ -105,6 +105,7 @@ func (s *session) keepNotarising(ctx context.Context) error {
 	if !s.notarised {
 		s.endIfWithoutItsNotary() // It may have been given one as it started.
 	}
+	var shown verify.Certificate
 	for {
 		var request notary.Request
 		select {
@@ -134,6 +135,12 @@ func (s *session) keepNotarising(ctx context.Context) error {
 			return cmp.Or(err, callErr)
 		case answer.Verdict == notary.Unknown:
 			return fmt.Errorf("%w: %s", ErrReload, rollback.CauseNewNotary)
+		}
+		// A machine that has gone back with its memory makes no start, and meets its notary anew in a call.
+		if c := s.voter.notary.certified(); c != shown {
+			if shown = c; c.After(s.voter.cfg.Replica.View().Certificate.Tail) {
+				s.hear(c)
+			}
 		}
 		s.step(s.core.Notarised)
 	}

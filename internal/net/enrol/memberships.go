@@ -55,6 +55,14 @@ func (m *Memberships) Keep(history *verify.History) error {
 	return jsonfile.Write(m.path, history.Handovers(), 0o644)
 }
 
+// LastHandover returns the certificate that ended the last epoch that is known to be over, or zero.
+func (m *Memberships) LastHandover() verify.Certificate {
+	if handovers := m.history.Load().Handovers(); len(handovers) > 0 {
+		return handovers[len(handovers)-1].Certificate
+	}
+	return verify.Certificate{}
+}
+
 // Serve is the handler of [transport.Join]. It answers only AskMemberships and introductions.
 func (m *Memberships) Serve(conn net.Conn) {
 	var request Request

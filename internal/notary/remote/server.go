@@ -43,6 +43,9 @@ func send(w io.Writer, parts ...[]byte) error {
 // Server answers voters from a registry.
 type Server struct {
 	Registry *registry.Registry
+	// Learned gives the newest certificate that the notary has from elsewhere than its records, or zero. It may be nil.
+	// An introduction shows it, so that a notary that was replaced cannot vouch for a copy of its voter before it has told that what it knows.
+	Learned func() verify.Certificate
 
 	refusal atomic.Pointer[error]
 
@@ -90,7 +93,11 @@ func (s *Server) answer(voter string, raw []byte) ([]byte, error) {
 		return id[:], err
 	}
 	if raw[0] == greeting && len(raw) == 1+len(verify.ClusterID{}) {
-		introduction, err := s.Registry.Introduce(voter, verify.ClusterID(raw[1:]))
+		cluster := verify.ClusterID(raw[1:])
+		introduction, err := s.Registry.Introduce(voter, cluster)
+		if s.Learned != nil {
+			introduction.Certified = notary.Newer(cluster, introduction.Certified, s.Learned())
+		}
 		return introduction.Append(nil), err
 	}
 	request, err := notary.ParseRequest(raw)

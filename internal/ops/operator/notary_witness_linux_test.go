@@ -1,7 +1,10 @@
 package operator_test
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +14,7 @@ import (
 
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
@@ -251,9 +255,48 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 	}
 }
 
-// Each old notary has run beside the cluster since, and comes back at an address that only its own voter knows.
 func TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter(t *testing.T) {
 	t.Parallel()
+	mustStopTheirOwnVoters(t, func(address string) string { return address })
+}
+
+func TestAReplacedNotaryStopsItsOwnVoterByTheirLinkAlone(t *testing.T) {
+	t.Parallel()
+	mustStopTheirOwnVoters(t, func(address string) string { return wayWithoutJoins(t, address) })
+}
+
+// wayWithoutJoins leads to an address, but drops the connections on which a voter asks for handovers.
+func wayWithoutJoins(t *testing.T, address string) string {
+	t.Helper()
+	host, _, _ := net.SplitHostPort(address)
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	testkit.Must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	relay := func(caller net.Conn) {
+		defer caller.Close()
+		hello := make([]byte, 64<<10)
+		n, _ := caller.Read(hello)
+		if bytes.Contains(hello[:n], []byte(transport.Join)) {
+			return
+		}
+		node, err := net.Dial("tcp", address)
+		if err != nil {
+			return
+		}
+		defer node.Close()
+		go func() { _, _ = io.Copy(caller, node) }()
+		_, _ = io.Copy(node, io.MultiReader(bytes.NewReader(hello[:n]), caller))
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			go relay(caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// mustStopTheirOwnVoters has each old notary run beside the cluster, and come back by a way that only its own voter knows.
+func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string) {
 	c := startNotarized(t, testcluster.Options{})
 	old, two := c.Notaries[:2], c.Voters[:2]
 	each(old, (*testcluster.Node).Kill)
@@ -282,7 +325,10 @@ func TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter(t *testing.T) {
 		n.Address = c.PlanVoter("elsewhere-" + n.Name).Address
 		n.Start("--address", n.Address)
 		n.AwaitReady()
+		direct := n.Address
+		n.Address = wayTo(direct)
 		appoint(t, two[i], n)
+		n.Address = direct
 	}
 	mustBeFoundOut(t, c, two, old[0], func() { each(two, start) })
 }
