@@ -262,7 +262,8 @@ func TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter(t *testing.T) {
 
 func TestAReplacedNotaryStopsItsOwnVoterByTheirLinkAlone(t *testing.T) {
 	t.Parallel()
-	mustStopTheirOwnVoters(t, func(address string) string { return wayWithoutJoins(t, address) })
+	// If the two new keys take a handover each, the last need not bear a signature that either voter knows, and only vetoes.
+	mustStopTheirOwnVoters(t, func(address string) string { return wayWithoutJoins(t, address) }, "takes no part in epoch")
 }
 
 // wayWithoutJoins leads to an address, but drops the connections on which a voter asks for handovers.
@@ -296,7 +297,7 @@ func wayWithoutJoins(t *testing.T, address string) string {
 }
 
 // mustStopTheirOwnVoters has each old notary run beside the cluster, and come back by a way that only its own voter knows.
-func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string) {
+func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string, otherSigns ...string) {
 	c := startNotarized(t, testcluster.Options{})
 	old, two := c.Notaries[:2], c.Voters[:2]
 	each(old, (*testcluster.Node).Kill)
@@ -330,7 +331,7 @@ func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string) {
 		appoint(t, two[i], n)
 		n.Address = direct
 	}
-	mustBeFoundOut(t, c, two, old[0], func() { each(two, start) })
+	mustBeFoundOut(t, c, two, old[0], func() { each(two, start) }, otherSigns...)
 }
 
 func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
@@ -381,12 +382,14 @@ func mustStopTwoRevokedVoters(t *testing.T, startSound func(*testcluster.Cluster
 }
 
 // mustBeFoundOut demands that two voters that have gone back certify nothing, which the notary of one would keep.
-func mustBeFoundOut(t *testing.T, c *testcluster.Cluster, two []*testcluster.Node, notary *testcluster.Node, bringBack func()) {
+func mustBeFoundOut(t *testing.T, c *testcluster.Cluster, two []*testcluster.Node, notary *testcluster.Node, bringBack func(), otherSigns ...string) {
 	t.Helper()
+	signs := append([]string{"has gone back to a snapshot", "retired"}, otherSigns...)
 	returned := time.Now().UnixMilli()
 	bringBack()
 	c.Await(func() error {
-		if logs := two[0].Log() + two[1].Log(); !strings.Contains(logs, "has gone back to a snapshot") && !strings.Contains(logs, "retired") {
+		logs := two[0].Log() + two[1].Log()
+		if !slices.ContainsFunc(signs, func(sign string) bool { return strings.Contains(logs, sign) }) {
 			return errors.New("both pass for current")
 		}
 		return nil
