@@ -159,7 +159,7 @@ func (l *liar) serve(t *testing.T, c *testcluster.Cluster, name string) *liar {
 }
 
 func (l *liar) serveAs(t *testing.T, c *testcluster.Cluster, as *testcluster.Node) *liar {
-	ctx := c.Context()
+	ctx := t.Context() // It serves for as long as the test runs. Each call has its own patience.
 	party := logtest.Must(logtest.Must(config.ReadNode(as.Dir)).Load())
 	node := party.Transport(nil)
 	web := node.HTTPClient()
