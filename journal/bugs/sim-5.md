@@ -1,0 +1,17 @@
+# sim-5: a voter is switched off just before its count finds out another's snapshot
+
+Open. It is [sim-3](sim-3.md) with another second fault: a voter that stays off, and not a second loss of data.
+
+- **Found by** the simulator, at seed 750042314 of `notarised-sitting`, one of 100,000 fresh seeds. A model traced it.
+- **Showed** as a log that waits, with a lost and unproven, b off for good and c voting. No check of safety failed.
+- **Cause.** At 697 ms, a went back to a snapshot of its memory that was 30 ms old. It had forgotten no vote or signature, and its notary would have taken its disk. But its count for b had gone back from 6 to 5.
+  At 700 ms the faults ended. `settled` asks the notary and not the peers' counts, so it took a for fit, and `leaveTwo` switched b off for good.
+  At 702 ms a message that b had already sent echoed the 6. So a gave up its key, by R9: it cannot know that its notary has not gone back too.
+  One proven voter can neither save nor readmit, and a resume needs two current disks. The simulator demanded progress all the same. The excuse of sim-3 needs two seats without their data, and b has its own.
+- **Whose mistake.** By this reading, the simulator's. [The promises](../../docs/promises.md#the-fault-model) count a snapshot as lost data, however recent, so two voters were out at once. Nobody has tried to refute that.
+- **Not from [sim-2](sim-2.md).** With the product change of 977bc4ce taken out, the trace is the same, byte for byte.
+- **What an operator sees.** The log waits until the third voter is back. In a patched simulator that started b again after 3 s, a was readmitted with no operator's word, and the seed passed. This was not played on real processes.
+- **The fix to try.** Draw the same faults, and have `leaveTwo` note a voter that still has its snapshot's key (`reverts` in `overlap.go`). If that one then loses that very key to a peer's count, start the third again and demand progress of all three.
+  That is stricter than an excuse. It needs a test that holds it to this case, and a reviewer, since it changes what the simulator demands. It was not built, as the simulator was frozen for the round's last run of CI.
+  To let the voter keep its key on its notary's word would also end the wait. But the count is what finds out a voter whose notary has gone back with it.
+- **Test.** The expected failure `TestTheSimulatorLeavesTwoVotersAloneOnlyIfBothKeepTheirKeys` plays the seed. A change to the core may give it another story, so it is not marked as certain.
