@@ -70,6 +70,25 @@ These leads were not followed:
 
 The tests of these were not seen to fail without their fixes: the first port of listed keys, tylers-2 to 4, forks-7, 15 and 16, K6, bailiffs-1, 2, 3, 5 and 6, and drovers-7.
 
+## Testers of 40ff5f44, and of the fixes after it
+
+| tester | part | finds | the worst |
+|---|---|---|---|
+| tallymen | The core, and [a record against the promises](promises-at-40ff5f44.md) | 0 | With `-strict`, 9 of 31 runs failed on sheriffs-2 |
+| scriveners | Clients, the JSON API, `verify` and the examples | 4 | A denial did not end an earlier try, which could pay twice (scriveners-2) |
+| castellans | The operator's tools, and upgrades | 5 | An unused token took a later holder's accounts (castellans-2) |
+| curators | Fixes to the archive and successors, and of scriveners' finds | 3 | The fix of inventory-36 served another history's entry, and was taken out (curators-1). curators-2, a slow read, went with it |
+| linesmen | Fixes to the feed, tails and payment files | 2 | A split account was still paid (linesmen-1) |
+| doubters | A fix of inventory-28, the limits and the changed tests | 1 | A fork, if one question was late (doubters-1) |
+| chamberlains | The fixes of castellans' finds, and K22 | 2 | A token of the last release is refused (chamberlains-1) |
+| reckoners | The mends of linesmen's, curators' and doubters' finds, and sim-2 | 1 | References such as R1001 were refused (reckoners-1) |
+
+Of the list above, lectors-1 to 3, doorkeepers-1 to 4, badges-4 and tipstaffs-1 and 2 have since held, with their triggers met. The first, third and fifth leads became castellans-3, 5 and 2, and the seventh is mended.
+No new tester has tried the mend of reckoners-1. The fork of doubters-1 and the split rows of linesmen-1 had only their finders' scripts. The triggers of tails-1 and last-alarm-1 were met only in part, and K22's tester found the build before its fix as quick.
+
+Never tested: real snapshots of a running machine's memory, hundreds of learners or the full load under faults on this round's code, NFS and Podman.
+One lead was not followed: on saturated cores, all three voters' calls to their notaries timed out for three minutes, perhaps through the recorder's own proxy.
+
 ## The scripts of the known bugs
 
 All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now waives nothing, so their loaders ran as copies that give the waiver which the refusal names.
@@ -102,6 +121,8 @@ Later commits ran in the same way.
 | e3252580. The host was busy in the first run | 26 / 45, 22 / 40, 21 / 37 | 21 / 36, 21 / 38, 20 / 34 |
 | d928c794, with the fix of [sim-1](bugs/sim-1.md). The host was busy throughout | 29 / 54, 29 / 51, 34 / 60 | 50 / 112, 42 / 75, 41 / 68 |
 | c255ccbc. The host was busy in the first run | 27 / 46, 19 / 34, 19 / 33 | 24 / 42, 24 / 41, 23 / 40 |
+| 250cf4db. The host was busy in the first pair | 23 / 40, 20 / 34, 20 / 34 | 25 / 42, 25 / 43, 24 / 40 |
+| The same in `failover.json`, which now misses 50 ms | 33 / 48, 32 / 45, 32 / 47 | 40 / 68, 36 / 54, 36 / 52 |
 
 The slower reads are likely those of the newest entries, which a learner now shows only once they are confirmed. Each bug's file has its cost in availability.
 

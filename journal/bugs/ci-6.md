@@ -1,4 +1,4 @@
-# ci-6: four tests that could miss their own case
+# ci-6: tests that could miss their own case
 
 A model ran CI's tests again and again on an overloaded host, and traced these. Each fault was the test's. No assertion changed, and another model [reviewed the changes](../review-of-changed-tests.md).
 
@@ -8,3 +8,4 @@ A model ran CI's tests again and again on an overloaded host, and traced these. 
 | `TestAStatementSavesNoneOfANodesWord` | By its message, the node's index was that of its state hash. The invented account was then impossible, and rightly refused. | It waits until the lie can be told. |
 | The tests that use `attestInsideABlock` | A voter's own entry made a third block, and the test passed on only two. | It joins all that the learner lacks. |
 | `TestLearnersThatIgnoreSignaturesFailALie` | A renamed call left its bug unplanted. | It plants it again, and fails at once if the source no longer fits. |
+| `TestEveryLieAboutTheLedgerIsRefused` | Its lying node stopped serving after two minutes, the bound on one wait, and the whole test took longer under the race detector. With one second in its place the message is the same. | That node serves until the test ends. Each call keeps its bound. |
