@@ -100,7 +100,7 @@ func TestATotalThatBothReadingsMayHaveSettlesNothing(t *testing.T) {
 func TestNoCurrencyOrScriptHidesASplitCell(t *testing.T) {
 	const header = "from,to,amount,memo\n"
 	for _, sum := range []string{
-		"75 kr", "kr. 75", "75 zł", "75 Kč", "Rs. 75", "Rs.75/-", "Fr. 75.–", "RM75", "R75", "Q 75", "S/ 75", "75 руб.", "75円", "75 रु", "75 د.إ",
+		"75 kr", "kr. 75", "75 zł", "75 Kč", "Rs. 75", "Rs.75/-", "Fr. 75.–", "RM 75", "R 75", "RM75.50", "R75.50", "EUR75", "Q 75", "S/ 75", "75 руб.", "75円", "75 रु", "75 د.إ",
 		"75 VES", "XCG 75", "75 sle", "０７５", "７５．５０", "٧٥", "७५",
 	} {
 		wantOutcome(t, header+"7000,101,500,"+sum+"\n", Format{}, "line 2: its to could be 101 or 101,500")
@@ -127,4 +127,15 @@ func TestNoFaultOfAReferenceOrDateHidesASplitAccount(t *testing.T) {
 	}
 	wantOutcome(t, "from,to,amount,reference,memo\n7000,101,500,75,"+strings.Repeat("x", 200)+"\n", Format{}, "line 2: its to could be 101 or 101,500")
 	wantOutcome(t, header+",,7000,101,500,75,,rent\n,,7000,101,500,76,2027-01-05\nhold,1h,7000,101,500,INV-1\n", Format{}, "3 lines")
+}
+
+func TestCapitalsStraightBeforeDigitsAreALabel(t *testing.T) {
+	for _, reference := range []string{"R1", "R1001", "R2027001", "KD1002", "SR1003", "DA17"} {
+		for _, file := range []string{
+			"from,to,amount,reference\n100,101,1250,%s\n",
+			"reference,from,to,amount,memo\nINV-9,7000,7001,1250,%s\n",
+		} {
+			wantOutcome(t, strings.Replace(file, "%s", reference, 1), Format{}, "1 lines")
+		}
+	}
 }

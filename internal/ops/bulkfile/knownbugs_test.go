@@ -9,7 +9,7 @@ import (
 )
 
 func TestASplitAccountIsNotPaidBeforeAnAmountThatLooksLikeAMemo(t *testing.T) {
-	for _, amount := range []string{"75 euros", "0.5 BTC", "75k", "Q75"} {
+	for _, amount := range []string{"75 euros", "0.5 BTC", "75k", "Q75", "R75", "RM75"} {
 		if _, err := parseAs(t, "from,to,amount,memo\n7000,101,500,"+amount+"\n", Format{}); err == nil {
 			knownbugs.Show(t, "%s for account 101,500 pays 500 to account 101", amount)
 		}

@@ -31,8 +31,8 @@ var letterSigns = strings.Fields(`
 	P Q QR R RM RS Re Rf Rp Rs S SFr SR Sh Skr TL TSh Tk Tsh USh Ush ZK ZiG Zł den din fr kn kr lei leu lv soʻm zł đ ƒ
 	р руб грн лв ден дин сом сум тг դր ლ 円 元 圓 圆 块 원 บาท रु रू টাকা ரூ රු ريال ریال دإ رس رق رع دك دب دأ دت دج دم دع دل جم لل שח`)
 
-// label is a reference or memo such as Q1 or SR-17. The rand's sign does stand straight before its digits.
-var label = regexp.MustCompile(`^(\pL+-|[A-QS-Z])\d+$|^\d+[A-Za-z]$`)
+// label is a reference or memo such as Q1, R1001 or SR-17, though some signs also stand straight before their digits.
+var label = regexp.MustCompile(`^(\pL+-|[A-Z]+)\d+$|^\d+[A-Za-z]$`)
 
 // namesCurrency says that the word beside a cell's digits is a currency's sign or code.
 func namesCurrency(cell string) bool {
