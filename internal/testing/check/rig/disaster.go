@@ -183,6 +183,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 			}
 		}
 	}
+	r.founders = r.ofRole(false)
 	if err := r.joinNotary(ctx, disaster.Survivor); err != nil {
 		return err
 	}

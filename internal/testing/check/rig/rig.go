@@ -76,6 +76,7 @@ type Rig struct {
 	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
 	files      atomic.Int64         // that the clerk has sent
 	harms      uint64               // calls of Harm so far
+	founders   []*node              // the successor's first voters, whose first-day disks are kept
 
 	mu       sync.Mutex
 	backups  []string

@@ -228,13 +228,15 @@ func (s step) oldNotariesReturn(users Users) error {
 	})
 }
 
-// backToTheFirstDay gives a successor's voters the disks that they had before its first start.
+// backToTheFirstDay gives a successor's first voters the disks that they had before its first start.
+// One that has been swapped out since then returns, and the present holder of its seat stays down with the learners.
 func (s step) backToTheFirstDay(users Users) error {
-	voters := s.ofRole(false)
+	voters := s.founders
+	others := slices.DeleteFunc(s.present(), func(n *node) bool { return slices.Contains(voters, n) })
 	if err := s.moveOn(users); err != nil {
 		return err
 	}
-	return s.relapse(firstDay, voters, s.ofRole(true), func() error {
+	return s.relapse(firstDay, voters, others, func() error {
 		for _, n := range voters {
 			if n.place == s.record.Disaster.Survivor { // It would not start, having been rebooted since it joined.
 				s.must(s.tally(s.ctx, "successor", "join", s.bank("genesis.json"), "--config", n.folder, "--override"))
