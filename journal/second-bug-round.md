@@ -82,9 +82,10 @@ The tests of these were not seen to fail without their fixes: the first port of 
 | doubters | A fix of inventory-28, the limits and the changed tests | 1 | A fork, if one question was late (doubters-1) |
 | chamberlains | The fixes of castellans' finds, and K22 | 2 | A token of the last release is refused (chamberlains-1) |
 | reckoners | The mends of linesmen's, curators' and doubters' finds, and sim-2 | 1 | References such as R1001 were refused (reckoners-1) |
+| proofers | The mend of reckoners-1, for five minutes | 1 | More such references are refused (proofers-1) |
 
 Of the list above, lectors-1 to 3, doorkeepers-1 to 4, badges-4 and tipstaffs-1 and 2 have since held, with their triggers met. The first, third and fifth leads became castellans-3, 5 and 2, and the seventh is mended.
-No new tester has tried the mend of reckoners-1. The fork of doubters-1 and the split rows of linesmen-1 had only their finders' scripts. The triggers of tails-1 and last-alarm-1 were met only in part, and K22's tester found the build before its fix as quick.
+No new tester has tried the mend of proofers-1. The fork of doubters-1 had only its finder's script. The triggers of tails-1 and last-alarm-1 were met only in part, and K22's tester found the build before its fix as quick.
 
 Never tested: real snapshots of a running machine's memory, hundreds of learners or the full load under faults on this round's code, NFS and Podman.
 One lead was not followed: on saturated cores, all three voters' calls to their notaries timed out for three minutes, perhaps through the recorder's own proxy.

@@ -15,3 +15,11 @@ func TestASplitAccountIsNotPaidBeforeAnAmountThatLooksLikeAMemo(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelWithAMarkIsNoSum(t *testing.T) {
+	for _, reference := range []string{"R/1001", "R_1001", "1001-R", "P 1004"} {
+		if _, err := parseAs(t, "from,to,amount,reference\n100,101,1250,"+reference+"\n", Format{}); err != nil {
+			knownbugs.Show(t, "a row with the reference %s is refused: %v", reference, err)
+		}
+	}
+}

@@ -28,7 +28,7 @@ var newerCodes = strings.Fields("MRU RMB SLE UYW VED VES XAD XCG ZWG")
 // Their case matters, since 10 ft and Rm 12 are no money.
 var letterSigns = strings.Fields(`
 	Ar Br Bs CFA DA DH DT Dh Dhs Dkr FCFA Fr Ft Gs JD K KD KM KR KSh Kr Ksh Kz Kč L LE Le Lei Lek Lekë MK MT MTn Nkr Nu
-	P Q QR R RM RS Re Rf Rp Rs S SFr SR Sh Skr TL TSh Tk Tsh USh Ush ZK ZiG Zł den din fr kn kr lei leu lv soʻm zł đ ƒ
+	P Q QR R RM RS Rf Rp Rs S SFr SR Sh Skr TL TSh Tk Tsh USh Ush ZK ZiG Zł den din fr kn kr lei leu lv soʻm zł đ ƒ
 	р руб грн лв ден дин сом сум тг դր ლ 円 元 圓 圆 块 원 บาท रु रू টাকা ரூ රු ريال ریال دإ رس رق رع دك دب دأ دت دج دم دع دل جم لل שח`)
 
 // label is a reference or memo such as Q1, R1001 or SR-17, though some signs also stand straight before their digits.
