@@ -27,7 +27,7 @@ var copyBugs = []trial{
 		"err := disk.SyncTree(timedFS{fsys, &s.syncs}, s.options.Dir)", "_, err := fsys.List(s.options.Dir)"), test(storage, "TestAFolderThatWasJustMoved")},
 	{breaks("copies", "count a voter's cache", storage+"reread.go", "s.log.evict(r.from, r.to)", ""), sprung(25, "rot", "was released, though")},
 	{bug{"copies", "count a range that was given up", []edit{{retention + "compare.go", "return GivenUp, err", "return Bytes, nil"}, {retention + "gaps.go", "if use.Keep || k.options.Thin ||", "if true ||"}}},
-		sprung(10, "give-up", `no node and no archive has|serves only \d+ of`)},
+		test(retention, "TestAThinFollowerKeepsItsLastCopyOfWhatIsGivenUp")},
 	{breaks("findings", "forget a loss in the archive at a restart", retention+"doubts.go",
 		"d.own, d.loaded = d.noted, true", "d.loaded = true"), test(retention, "TestARestartForgetsNoLoss")},
 	{breaks("notaries", "know a notary by its address", "internal/notary/appointment/identity.go",
