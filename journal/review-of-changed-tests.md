@@ -85,3 +85,4 @@ A model that wrote none of them read every change to an existing test, the simul
 | The simulator's `keepsKey` ([sim-keys-1](bugs/sim-keys-1.md)) | A next key of another record is judged when it is taken up, and two checks are new. | As strict. With its planted bug, both its test and seed 740089146 were seen to fail. |
 | The checker's `neverShrinks` (ea40bda0) | In an upgrade, an index may go back in an answer that the earlier release may have given, for its bug [history-1](bugs/history-1.md). | **Milder, for that release's answers alone.** Accepted: this build's answers are judged against all earlier ones, and no certificate may go back. It is wider than history-1, though. It covers any earlier release, and a node that goes back to one and states less than this build did. |
 | The checker's rig, and the helpers of the tests of alarms, audits, reminders and `bulk` | `--no-notaries` for a release that needs it, and shared set-up | Same faults and assertions |
+| The client's `liar` (55ea8b03) | It serves until its test ends, not for the time that bounds one wait. | The test was wrong: its only node stopped answering in mid-test, and an honest read then timed out. As strict: the lies and assertions are the same, and each read keeps its own time limit. Read, not run. |
