@@ -43,4 +43,8 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | bb36b006 | Passed in 1,460 s, and landed | |
 | fdaade0e | Failed in 1,855 s, at a load of up to 270 | Two regressions: a successor demanded a needless give-up, and a test's operator looked for words that the status lacked. Two tests of credentials and retired voters no longer met their cases, and a new test ran a hook on a timer's goroutine. The linter had been cleaned out of the build cache. Under the race detector a learner of `TestFollowsEveryVoterBeingReplaced` confirmed nothing for 5 s, 555 entries after its start. **That cause was not found,** and 60 such starts passed. So did 8 whole runs later, and 31 starts beside 40 busy loops on three cores. Their first reads took 0.4 s at most, at index 63 or less, so the start that failed was likely far slower than these |
 | d928c794 | Failed | `FuzzAnOwnerIsANameThatACredentialCanHave` took every credential's name for an owner's, and one may now have a `+`. In `TestEveryVoterIsReplacedUnderLoad` a learner lost its feed for good, as it did in 1 of 95 repeats. By the logs, a voter that is retired by notice lacks the handover, and does not pass it on ([feeds-1](bugs/feeds-1.md), since fixed) |
-| d98b0265 | Failed | `TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited` ended in 0.18 s, so its tail had not waited. It started at the last entry, which may be a late state hash. It now starts at a payment, with the same assertion |
+| d98b0265 | Failed in 1,465 s | The lane `unnotarised` found a certificate that did not fit its index, likely by [tails-1](bugs/tails-1.md). `TestATailsHeartbeatIsNotBehindWhatWasShownWhileItWaited` ended in 0.18 s, so its tail had not waited. It started at the last entry, which may be a late state hash. It now starts at a payment, with the same assertion |
+| 40ff5f44 | Failed in 1,450 s, and was refused | [ci-4](bugs/ci-4.md) |
+| 40ff5f44 to 6339b496, the lane of tests alone, five times, at a load of 150 to 370 | One passed | [ci-5](bugs/ci-5.md), [last-alarm-1](bugs/last-alarm-1.md) and four tests of [ci-6](bugs/ci-6.md) |
+| aab48303, the lanes of races, open bugs and disk faults, at a load of about 300 | Failed | The last test of ci-6 |
+| 250cf4db, at a load of up to 340, and stopped before its checker | Failed | That test again, which was not yet mended. Under the race detector `TestDeafStreamsHoldUpNoReceipt` got a refusal from a voter that could not order commands, while the voters raised alarms that they did not hear each other. Starvation is the likely cause, and not a proved one. **Nothing was changed for it** |

@@ -104,6 +104,23 @@ All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now wai
 
 At 4a710194, 81 were right and none showed its bug. world-report85 ran as a copy that gives the new flag. forks-5, forks-12, inventory-45 and tellers-8 lacked their changed steps, world-report88 and 94 an S3 server, and world-2 systemd.
 
+They were not run again after that.
+
+## The last checks
+
+All ran on an overloaded host. After 250cf4db the product changed only in which CSV cells count as sums, and the simulator has been the same since 67df6422.
+
+| check | commit | outcome |
+|---|---|---|
+| 100,000 fresh seeds of each model | 40ff5f44 | `sitting` and `any` passed. Each notarised model stopped at its fifth failure, after about 99,000: [sim-2](bugs/sim-2.md), [3](bugs/sim-3.md), [4](bugs/sim-4.md) and [sim-keys-1](bugs/sim-keys-1.md). |
+| The same, with other seeds | 67df6422's simulator | `sitting` and `notarised-any` passed. `any` passed too. **One seed of `notarised-sitting` did not recover:** [sim-5](bugs/sim-5.md), which is open. None broke safety. |
+| Half an hour of `tally-check`, fresh | 250cf4db | 16 schedules and 1,783 faults. 15 passed. **One failed,** by a mistake in the checker's own trap ([checker-2](bugs/checker-2.md)), and was not run again. |
+| Upgrades from e0dc65d7 under load and faults, with steps back | ea40bda0 | 6 schedules and 577 faults passed. They begin without notaries, and the recorder's upgrade with them. The checker first had to learn that release's `--no-notaries`, and to excuse that release's own index, which goes back (history-1) and had failed five schedules. |
+| The independent recorder, with `-strict` | 250cf4db | **It does not pass.** Six of eight runs did, and two failed on [sheriffs-2](bugs/sheriffs-2.md) alone. None showed a fork, a loss or a wrong answer. |
+| Its author's direct cases | 250cf4db | Four of five sets passed. One swapped the archive for an empty folder just after the start, and three nodes labelled that, as they may before the log names an archive. With the swap 15 s later it passed. |
+| `tally-sim plant` | About 7e919c3f | **It did not end.** 119 bugs were caught, one was missed and now has a test as its catcher, and one trap ran out of time, untraced. The last two were not tried. [checker-2](bugs/checker-2.md) has these. |
+| `tools/repeat-changed-tests.sh` | 44856fd9 | Cut short after three packages, which passed. |
+
 ## What the fixes cost
 
 `scenarios/steady.json`, at 40,000 commands/s, on a 32-core VM with no other work. The two commits ran in turn, three times each, and the host was busy in the first pair. Every command was saved.
