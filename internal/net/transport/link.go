@@ -129,14 +129,22 @@ func (l *link) Close() error {
 	return raw.Close()
 }
 
+// isOpen is false from the moment that a Close begins. The caller holds the transport's mu.
+func (l *link) isOpen() bool {
+	_, open := l.transport.links[l]
+	return open
+}
+
 // Replace runs conn's TLS over what replace makes of the raw connection under it, unless that
 // fails. Nothing may be reading or writing conn meanwhile.
-func Replace[Raw net.Conn](conn *Conn, replace func(net.Conn) (Raw, error)) (Raw, error) {
+func Replace[Raw net.Conn](conn *Conn, replace func(net.Conn) (Raw, error)) (raw Raw, err error) {
 	l := conn.stream.link
 	l.transport.mu.Lock()
 	defer l.transport.mu.Unlock()
-	raw, err := replace(l.Conn)
-	if err == nil {
+	if !l.isOpen() { // That Close has picked the old connection, and would leave the new one open for good.
+		return raw, net.ErrClosed
+	}
+	if raw, err = replace(l.Conn); err == nil {
 		l.Conn = raw
 	}
 	return raw, err

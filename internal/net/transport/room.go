@@ -26,7 +26,7 @@ func (l *link) makeRoom(name string, vital bool) error {
 	l.transport.mu.Lock()
 	defer l.transport.mu.Unlock()
 	l.memory, l.tabs = memory, []*budget.Tab{descriptor, memory}
-	if _, open := l.transport.links[l]; !open {
+	if !l.isOpen() {
 		l.closeTabs()
 	}
 	return nil
