@@ -20,9 +20,11 @@ const (
 )
 
 // partsOf gives commands that make the same payments as a line.
-func partsOf(command ledger.Command) (parts []ledger.Command) {
+func (j *Job) partsOf(command ledger.Command) (parts []ledger.Command) {
 	switch plain, reference := ledger.Unwrap(command); plain := plain.(type) {
 	case ledger.Note:
+	case ledger.Post:
+		parts = append(j.asPlanned(plain), command)
 	case ledger.Legs:
 		for legs := range slices.Chunk(plain, partLegs) {
 			if reference.Text == "" {
@@ -59,10 +61,10 @@ func (j *Job) findEquals(ctx context.Context, batch string, places []uint32) ([]
 	size := 0
 	for i := 0; i < len(places) && ctx.Err() == nil; i++ {
 		line := j.line(places[i])
-		own := partsOf(line.Command())
+		own := j.partsOf(line.Command())
 		for _, part := range own {
 			parts, lines = append(parts, part), append(lines, i)
-			if size += len(line.Data); len(own) > 1 || size >= fullQuery { // A line's parts go one by one.
+			if size += len(line.Data); size >= fullQuery { // Each part counts as its whole line.
 				ask(parts, lines)
 				parts, lines, size = nil, nil, 0
 			}

@@ -50,6 +50,9 @@ func (j *Job) checkOverlaps(ctx context.Context, state standing, left []uint32) 
 	if err := j.judge(ctx, c, j.listOverlaps(c, left, entries)); err != nil {
 		return 0, err
 	}
+	if err := j.checkPostsKnown(ctx, c, left); err != nil {
+		return 0, err
+	}
 	if state.marked {
 		j.compared = max(state.index, c.until)
 	}

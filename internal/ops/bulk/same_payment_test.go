@@ -16,7 +16,7 @@ func TestAPaymentStopsTheSameLinesWhetherOrNotItIsNoted(t *testing.T) {
 	type commands = []ledger.Command
 	hold := dated("000417", ledger.Hold{From: 1, To: 2, Amount: 250, Timeout: time.Hour})
 	partial := commands{hold, ledger.Post{Hold: ledger.HoldID{Reference: "000417"}, Amount: 200}}
-	const postLine = `{"post": {"hold_reference": "000417", "amount": 250}}`
+	const wholePost = `{"post": {"hold_reference": "000417", "amount": 250}}`
 	for name, c := range map[string]struct {
 		paid  commands
 		file  string
@@ -27,8 +27,8 @@ func TestAPaymentStopsTheSameLinesWhetherOrNotItIsNoted(t *testing.T) {
 		"a partial post and another bill": {partial, header + "1,2,200,418", false},
 		"a partial post to another":       {partial, header + "1,3,200", false},
 		"an open":                         {commands{ledger.Open{Account: 300, Count: 3, Amount: 50, From: 1}}, header + "1,301,50", true},
-		"a post of its own hold":          {commands{hold}, postLine, false},
-		"a post of what is paid":          {commands{hold, pay(1, 2, 250)}, postLine, true},
+		"a post of its own hold":          {commands{hold}, wholePost, false},
+		"a post of what is paid":          {commands{hold, pay(1, 2, 250)}, wholePost, true},
 		"no zeros and no seconds":         {commands{dated("000417", pay(1, 2, 5))}, header + "1,2,5,417,,2027-01-04T10:11:00Z", true},
 		"no zeros and no date":            {commands{dated("000417", pay(1, 2, 5)), dated("9", pay(1, 2, 5))}, header + "1,2,5,417", true},
 		"more zeros, of a leg":            {commands{dated("417", ledger.Legs{pay(1, 2, 5), pay(1, 3, 1)})}, header + "1,2,5,0417", true},

@@ -119,14 +119,12 @@ func ownHold(id ledger.HoldID) ledger.HoldID {
 
 // findHolds gives the accounts of the holds that some lines post, whether those stand or the lines place them.
 func (j *Job) findHolds(ctx context.Context, places []uint32) (map[ledger.HoldID]route, error) {
-	holds := map[ledger.HoldID]route{}
+	holds := j.holdsAmong(places)
 	var posted []ledger.HoldID
 	for _, place := range places {
-		switch plain, reference := ledger.Unwrap(j.line(place).Command()); c := plain.(type) {
-		case ledger.Hold:
-			holds[ledger.HoldID{Reference: reference.Text}] = route{c.From, c.To}
-		case ledger.Post:
-			posted = append(posted, ownHold(c.Hold))
+		plain, _ := ledger.Unwrap(j.line(place).Command())
+		if post, is := plain.(ledger.Post); is {
+			posted = append(posted, ownHold(post.Hold))
 		}
 	}
 	var mu sync.Mutex
