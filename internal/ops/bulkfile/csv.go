@@ -32,9 +32,8 @@ func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
 	for line := range bytes.Lines(text) {
 		for _, separator := range ",;\t|" {
 			cells := filledCells(line, separator)
-			width := len(cells)
 			if len(slices.DeleteFunc(cells, func(cell string) bool { return !slices.Contains(knownColumns, columnName(cell)) })) >= 2 {
-				return skipped, offset, separator, checkTitles(text[:offset], separator, width)
+				return skipped, offset, separator, checkTitles(text[:offset], line, separator)
 			}
 		}
 		if skipped == maxTitleLines || numbers.Match(line) {
@@ -45,14 +44,19 @@ func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
 	return 0, 0, 0, errors.New("is not JSON Lines, and has no CSV header above its rows; the first row must name the columns, such as: from,to,amount,reference,date,memo")
 }
 
-func filledCells(line []byte, separator rune) []string {
+func cellsOf(line []byte, separator rune) []string {
 	cells, _ := newCSVReader(bytes.NewReader(line), separator).Read() // A title need not be CSV.
-	return slices.DeleteFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) == "" })
+	return cells
+}
+
+func filledCells(line []byte, separator rune) []string {
+	return slices.DeleteFunc(cellsOf(line, separator), func(cell string) bool { return strings.TrimSpace(cell) == "" })
 }
 
 // checkTitles refuses what may be a row above the header, as in a sheet that was sorted with it.
-func checkTitles(titles []byte, separator rune, width int) error {
-	number := 0
+func checkTitles(titles, header []byte, separator rune) error {
+	number, width := 0, len(filledCells(header, separator))
+	typeAt := slices.IndexFunc(cellsOf(header, separator), func(cell string) bool { return columnName(cell) == "type" })
 	for line := range bytes.Lines(titles) {
 		number++
 		cells, likeRow := filledCells(line, separator), 0
@@ -61,7 +65,9 @@ func checkTitles(titles []byte, separator rune, width int) error {
 				likeRow++
 			}
 		}
-		if likeRow >= 2 || likeRow == 1 && len(cells) >= width {
+		all := cellsOf(line, separator)
+		typed := typeAt >= 0 && typeAt < len(all) && slices.Contains(rowTypes, strings.ToLower(strings.TrimSpace(all[typeAt])))
+		if likeRow >= 2 || likeRow == 1 && len(cells) >= width || typed && len(cells) >= 2 {
 			return lineError(number, errors.New("it is above the header, and looks like a row; move the header to the top, or delete this line if it is a title"))
 		}
 	}
