@@ -39,8 +39,10 @@ func (w watched) Holdings() *rollback.Origin {
 	}
 	end := w.Next()
 	for held[end] {
-		if v := w.c.slots[end].decision; v != nil && v.Closes {
-			end = Position{Term: end.Term + 1}
+		// The fast path journals no decision. But only a voter that knew how a term ended holds a slot of the next.
+		s, next := w.c.slots[end], Position{Term: end.Term + 1}
+		if s.decision != nil && s.decision.Closes || s.decision == nil && s.Vote.Value.Closes && held[next] {
+			end = next
 		} else {
 			end = end.Plus(1)
 		}
