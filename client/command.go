@@ -22,6 +22,9 @@ type Command struct {
 	Confirm bool
 	// OnReceipt, if set, is given the receipt as soon as it comes, with its result unconfirmed. It must not block.
 	OnReceipt func(Receipt)
+	// ReadIn is the cluster in which the index of a hold was read, for a [LedgerCommand] that posts or voids by one.
+	// It is not sent. A successor's client refuses such an index as it does a cursor: see [TailQuery].ReadIn.
+	ReadIn verify.ClusterID
 
 	forLedger bool // LedgerCommand made it
 }

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"tally/internal/api/readin"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -23,12 +25,13 @@ func (r *Reader) requireLedger() error {
 	return nil
 }
 
-// checkForLedger stops what would do harm once it is logged. Under rules 1 the ledger takes any text as an owner.
+// checkForLedger stops what would do harm once it is logged. Under rules 1 the ledger takes any text as an owner,
+// and it never knows which holds a successor has lost.
 func (r *Reader) checkForLedger(c Command) error {
 	if !c.forLedger {
 		return nil
 	}
-	if err := ledger.CheckOwner(c.Data); err != nil {
+	if err := cmp.Or(ledger.CheckOwner(c.Data), readin.CheckHold(r.trust.History(), c.Data, c.ReadIn, "Command.ReadIn")); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	return r.requireLedger()

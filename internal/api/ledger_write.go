@@ -3,11 +3,13 @@ package api
 import (
 	"bytes"
 	"context"
+	"fmt"
 
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
+	"tally/internal/api/readin"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -19,6 +21,9 @@ func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv
 		return nil, err
 	}
 	data, err := ledgerfields.Encode(m)
+	if err == nil {
+		err = s.checkHold(data, m.GetReadIn())
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
@@ -46,6 +51,16 @@ func (s *Server) Execute(ctx context.Context, m *tallyv1.LedgerCommand) (*tallyv
 		response.Leg = &result.Leg
 	}
 	return response, nil
+}
+
+func (s *Server) checkHold(command []byte, readIn string) error {
+	var cluster verify.ClusterID
+	if readIn != "" {
+		if err := cluster.UnmarshalText([]byte(readIn)); err != nil {
+			return fmt.Errorf(`"read_in": %w`, err)
+		}
+	}
+	return readin.CheckHold(s.Replica.Trust().History(), command, cluster, `"read_in"`)
 }
 
 // Open implements LedgerService.

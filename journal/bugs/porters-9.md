@@ -5,8 +5,13 @@ Ended for holds from version 4 on, which answer only to their references: `TestA
 **Partly fixed for those.** `tally post` and `tally void`, with which it first showed, now refuse an index past the inherited entries unless `--read-in` names the successor, by the rule that `tally return` has.
 `TestTheCommandEndsNoOlderHoldByAnIndexThatALostOneMayHaveHad` fails without that. The cost is that a script which ends such holds by index in a successor must add the flag.
 
-**Still open** for the Go client, the API and the rows of a file. `TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` is expected to fail. Each would need a new field for the cluster that the index was read in, since an older hold may have no reference, and a bare refusal would leave it to expire.
-The ledger cannot refuse in their place: it does not know where the inheritance ends, and a new rule begins only at `tally upgrade finish`, after which no such hold is placed. Neither was built.
+**The Go client, `Execute` and files** follow the same rule, which the package `readin` now owns. The cluster is named by `Command.ReadIn`, `read_in` and `tally bulk --read-in`.
+`TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` was seen to fail without each of the three checks, and passes with them. `TestAPostOfAVoidHoldPaysNoOtherHold` now names the successor, so that its posts still reach the ledger.
+The cost is that a program which ends such holds by index in a successor must name it, and cannot use `Book` for that. There, the index of a later hold is now refused before it is sent, where it was `no_hold`.
+
+**Still open** for raw bytes: the API's `Submit` and its stream, `client.NewCommand`, `tally submit --apply`, and so an earlier release's Go client. `TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold` is expected to fail.
+A voter would have to decode what it is sent, and the stream would need the field. During an upgrade one voter could then call a command invalid that another saves. That was not built.
+The ledger cannot refuse in their place: it does not know where the inheritance ends, and a new rule begins only at `tally upgrade finish`, after which no such hold is placed.
 
 The notes below are from before version 4.
 

@@ -203,6 +203,9 @@ func check(m *tallyv1.LedgerCommand) checked {
 	if m.GetId() != "" {
 		return checked{err: errID}
 	}
+	if m.GetReadIn() != "" {
+		return checked{err: errors.New("a line takes no read_in; give --read-in for the whole file")}
+	}
 	data, err := ledgerfields.Encode(m)
 	if err != nil {
 		return checked{err: err}

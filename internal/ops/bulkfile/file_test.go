@@ -78,6 +78,7 @@ func TestABadLineIsNamed(t *testing.T) {
 		strings.Repeat("x", maxLine+1):                                 "over the limit",
 
 		`{"opaque": "x", "id": "7d444840-9dc0-41d1-b245-5ffdce74fad2"}`: "takes no id",
+		`{"void": {"hold": 7}, "read_in": "00"}`:                        "takes no read_in",
 	} {
 		if _, err := parseFile(t, sample+text+"\n"+sample); err == nil || !strings.Contains(err.Error(), "line 5: ") || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.60s: %v, want line 5 and %q", text, err, want)

@@ -10,12 +10,14 @@ import (
 	"tally/client"
 	"tally/internal/api/ledgerfields"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // arguments reads a command's arguments, and keeps the first fault.
 type arguments struct {
-	args []string
-	err  error
+	args   []string
+	readIn verify.ClusterID // of a hold's index
+	err    error
 }
 
 func (p *arguments) number(place int, what string) uint64 {
@@ -57,7 +59,9 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 		if err := ledger.Check(c); err != nil {
 			return withExit(exitUsage, err)
 		}
-		return a.submit(command, f, client.LedgerCommand(c, ""))
+		built := client.LedgerCommand(c, "")
+		built.ReadIn = p.readIn
+		return a.submit(command, f, built)
 	}
 	command.Flags().StringVar(&reference, "reference", "", "your own `text` for this command, under which it is booked only once")
 	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command (default none, and the reference is never forgotten)")

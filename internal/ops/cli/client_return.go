@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/api/readin"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -51,15 +52,9 @@ The payee may return any payment, and the payer one that the payee collected und
 	})
 }
 
-// isShared says that the entries before an index are those of the cluster that it was read in, by default the first ancestor.
-func isShared(history *verify.History, index uint64, readIn verify.ClusterID) bool {
-	shared, known := history.SharedWith(cmp.Or(readIn, history.Eras()[0].Cluster))
-	return known && index <= shared
-}
-
 // checkPaymentIndex refuses an index that a successor may have given to another payment than the one that was read.
 func checkPaymentIndex(history *verify.History, entry uint64, readIn verify.ClusterID) error {
-	if !isShared(history, max(entry, entry+1), readIn) {
+	if !readin.Shared(history, max(entry, entry+1), readIn) {
 		return fmt.Errorf("%w: entry %d may be another payment here than where you read it. Give its reference and --submitter. "+
 			"Or, if you read the index in this cluster, add --read-in %v", client.ErrInvalid, entry, history.Cluster())
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/api/readin"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -62,19 +63,16 @@ func (a *app) addEndedHoldFlags(command *cobra.Command) func(*arguments) ledger.
 	return func(p *arguments) ledger.HoldID {
 		id := hold(p)
 		if id.Reference == "" && p.err == nil {
-			p.err = a.withReader("", func(r *client.Reader) error { return checkHoldIndex(r.Trust().History(), id.Index, readIn) })
+			p.readIn = readIn
+			p.err = a.withReader("", func(r *client.Reader) error { // The client would refuse it too, but in the words of a program.
+				if err := readin.CheckHold(r.Trust().History(), ledger.Void{Hold: id}.Encode(), readIn, "--read-in"); err != nil {
+					return fmt.Errorf("%w: %w. %s", client.ErrInvalid, err, takenForIndex)
+				}
+				return nil
+			})
 		}
 		return id
 	}
-}
-
-// checkHoldIndex refuses an index that a successor may have given to another hold than the one that was placed.
-func checkHoldIndex(history *verify.History, entry uint64, readIn verify.ClusterID) error {
-	if !isShared(history, max(entry, entry+1), readIn) {
-		return fmt.Errorf("%w: entry %d may be another hold here than where you read it. If you read the index in this cluster, add --read-in %v. %s",
-			client.ErrInvalid, entry, history.Cluster(), takenForIndex)
-	}
-	return nil
 }
 
 // asIndex reads an argument that is an index or a reference. One with a leading zero is a reference.
@@ -84,18 +82,6 @@ func asIndex(word string) (_ uint64, isIndex bool) {
 }
 
 const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger. If it is the hold's reference, add --by-reference"
-
-// namesHoldByIndex says that a command is a post or void of that kind.
-func namesHoldByIndex(command []byte) bool {
-	parsed, _ := ledger.ParseCommand(command)
-	switch plain, _ := ledger.Unwrap(parsed); c := plain.(type) {
-	case ledger.Post:
-		return c.Hold.Reference == ""
-	case ledger.Void:
-		return c.Hold.Reference == ""
-	}
-	return false
-}
 
 func (a *app) postCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/ledgerfields"
+	"tally/internal/api/readin"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -101,7 +102,7 @@ func (v entryView) refusal() error {
 		return withExit(exitUnknown, fmt.Errorf("entry %d moved nothing, but an earlier one may have booked its command: %v (%s). "+
 			"Look in the account's history before you send it under another reference", v.Index, v.code, v.code.Meaning()))
 	}
-	if v.code == ledger.NoHold && namesHoldByIndex(v.Command) {
+	if _, byIndex := readin.HoldIndex(v.Command); byIndex && v.code == ledger.NoHold {
 		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), takenForIndex))
 	}
 	detail := ""

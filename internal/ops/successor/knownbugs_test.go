@@ -30,9 +30,9 @@ func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
 	}
 }
 
-func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
+func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
 	d, _, reused := reuseAHoldsIndex(t)
-	_, err := d.Client("admin").Submit(d.Context(), client.LedgerCommand(ledger.Post{Hold: ledger.HoldID{Index: reused}, Amount: 7}, ""))
+	_, err := d.Client("admin").Submit(d.Context(), client.NewCommand(ledger.Post{Hold: ledger.HoldID{Index: reused}, Amount: 7}.Encode(), nil))
 	if d.balance(d.Voters[0], d.submit(pay(1))) != 1 {
 		knownbugs.Show(t, "the post of hold %d, which was for account 2, has paid account 1", reused)
 	} else if err != nil && !errors.Is(err, client.ErrInvalid) {

@@ -1,15 +1,25 @@
 package successor_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
+
 	"tally/client"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/api/ledgerfields"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
@@ -38,8 +48,9 @@ func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 	}
 	// The last index is a hold's even if a time has taken the void one's.
 	for _, id := range []ledger.HoldID{{Index: void}, {Index: next}, {Reference: "void"}} {
-		post := d.submit(client.LedgerCommand(ledger.Post{Hold: id, Amount: 7}, ""))
-		if d.balance(d.Voters[0], post) != 0 {
+		post := client.LedgerCommand(ledger.Post{Hold: id, Amount: 7}, "")
+		post.ReadIn = d.Genesis.ID() // So it reaches the ledger.
+		if d.balance(d.Voters[0], d.submit(post)) != 0 {
 			t.Fatalf("the post of hold %v, which was for account 2, has paid account 1", id)
 		}
 	}
@@ -99,4 +110,77 @@ func TestTheCommandEndsNoOlderHoldByAnIndexThatALostOneMayHaveHad(t *testing.T) 
 	if got := d.balance(d.Voters[0], d.submit(pay(1))); got != 4 {
 		t.Errorf("account 1 has %d", got)
 	}
+}
+
+// A holdSender gives nil once the ledger has judged the command, and otherwise its refusal of a bad request.
+type holdSender func(c ledger.Command, readIn verify.ClusterID) error
+
+func (d *drill) byGoClient(c ledger.Command, readIn verify.ClusterID) error {
+	admin, command := d.Client("admin"), client.LedgerCommand(c, "")
+	defer admin.Close()
+	command.ReadIn = readIn
+	_, err := admin.Submit(d.Context(), command)
+	if !errors.Is(err, client.ErrInvalid) {
+		testkit.Must(d.t, err)
+	}
+	return err
+}
+
+func (d *drill) byExecute(c ledger.Command, readIn verify.ClusterID) (refusal error) {
+	_, admin := d.Party("admin")
+	web := admin.Transport(nil).HTTPClient()
+	defer web.CloseIdleConnections()
+	api := tallyv1connect.NewLedgerServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+d.Voters[0].Address)))
+	m := ledgerfields.Write(c)
+	if m.Id = client.NewID().String(); readIn != (verify.ClusterID{}) {
+		m.ReadIn = readIn.String()
+	}
+	d.Await(func() error {
+		_, err := api.Execute(d.Context(), m)
+		if connect.CodeOf(err) == connect.CodeInvalidArgument {
+			refusal, err = err, nil
+		}
+		return err
+	})
+	return refusal
+}
+
+func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
+	t.Parallel()
+	d, kept, reused := reuseAHoldsIndex(t)
+	wantPaid := func(when string, want int64) {
+		t.Helper()
+		if got := d.balance(d.Voters[0], d.submit(client.Command{ID: client.NewID(), Opaque: true, Data: []byte(when)})); got != want {
+			t.Fatalf("%s account 1 has %d, not %d", when, got, want)
+		}
+	}
+	var unnamed verify.ClusterID
+	ancestor, post := d.Client("admin").Trust().History().Eras()[0].Cluster, ledger.Post{Hold: ledger.HoldID{Index: reused}, Amount: 3}
+	for _, send := range []holdSender{d.byGoClient, d.byExecute} {
+		for _, c := range []ledger.Command{post, ledger.Void{Hold: post.Hold}, ledger.Referenced{Reference: ledger.Reference{Text: "R", Date: time.Now().Truncate(time.Second)}, Command: post}} {
+			for _, readIn := range []verify.ClusterID{unnamed, ancestor, {1}} {
+				if err := send(c, readIn); err == nil || !strings.Contains(err.Error(), "may be another hold") {
+					t.Fatalf("%v, read in %v: %v", c, readIn, err)
+				}
+			}
+		}
+		testkit.Must(t, send(ledger.Post{Hold: ledger.HoldID{Index: kept}, Amount: 8}, unnamed)) // It holds less, and so stays.
+		own := d.submit(client.LedgerCommand(ledger.Hold{To: 1, Amount: 7, Timeout: time.Hour}, "")).Index
+		testkit.Must(t, send(ledger.Post{Hold: ledger.HoldID{Index: own}, Amount: 1}, d.Genesis.ID()))
+	}
+
+	path := filepath.Join(t.TempDir(), "posts.csv")
+	testkit.Must(t, os.WriteFile(path, fmt.Appendf(nil, "type,hold,amount\npost,%d,7\npost,%d,3\n", kept, reused), 0o600))
+	d.Await(func() error {
+		if out := d.Run("upgrade", "finish", "--no-notaries"); out.Code != 0 {
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+	if out := d.Run("bulk", path, "--batch", "posts"); out.Code != 2 || !strings.Contains(out.Stderr, fmt.Sprintf("line 3: entry %d may be another hold", reused)) {
+		t.Fatalf("exit %d, %s", out.Code, out.Stderr)
+	}
+	wantPaid("after the refusals", 2)
+	d.MustRun("bulk", path, "--batch", "posts", "--read-in", d.Genesis.ID().String())
+	wantPaid("after the file", 5)
 }

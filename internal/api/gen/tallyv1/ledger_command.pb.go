@@ -37,6 +37,9 @@ type LedgerCommand struct {
 	Line *FileLine `protobuf:"bytes,4,opt,name=line,proto3" json:"line,omitempty"`
 	// Set on the lines of a batch, which tally bulk sends.
 	RunLine *RunLine `protobuf:"bytes,5,opt,name=run_line,json=runLine,proto3" json:"run_line,omitempty"`
+	// For Execute: the id of the cluster in which the index of a post's or void's hold was read. It is not logged.
+	// A successor refuses an index past its inherited entries unless this shows it to be its own.
+	ReadIn string `protobuf:"bytes,6,opt,name=read_in,json=readIn,proto3" json:"read_in,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LedgerCommand_Open
@@ -126,6 +129,13 @@ func (x *LedgerCommand) GetRunLine() *RunLine {
 		return x.RunLine
 	}
 	return nil
+}
+
+func (x *LedgerCommand) GetReadIn() string {
+	if x != nil {
+		return x.ReadIn
+	}
+	return ""
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -1581,13 +1591,14 @@ var File_tally_v1_ledger_command_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xea\b\n" +
+	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\x83\t\n" +
 	"\rLedgerCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04memo\x18\x02 \x01(\tR\x04memo\x121\n" +
 	"\treference\x18\x03 \x01(\v2\x13.tally.v1.ReferenceR\treference\x12&\n" +
 	"\x04line\x18\x04 \x01(\v2\x12.tally.v1.FileLineR\x04line\x12,\n" +
-	"\brun_line\x18\x05 \x01(\v2\x11.tally.v1.RunLineR\arunLine\x12+\n" +
+	"\brun_line\x18\x05 \x01(\v2\x11.tally.v1.RunLineR\arunLine\x12\x17\n" +
+	"\aread_in\x18\x06 \x01(\tR\x06readIn\x12+\n" +
 	"\x04open\x18\n" +
 	" \x01(\v2\x15.tally.v1.OpenCommandH\x00R\x04open\x127\n" +
 	"\btransfer\x18\v \x01(\v2\x19.tally.v1.TransferCommandH\x00R\btransfer\x12+\n" +
