@@ -13,3 +13,4 @@
   On a slow clock `tally bulk` must wait before it sends a denied line again: see [curators-3](curators-3.md).
 - **Not covered.** A `displaced` try raises no refusal, or a sender on a slow clock would never get through. So it does not end an unknown try from another host that is dated after the last refusal.
   That is open as `scriveners-2-displaced`, and `TestADisplacedTryEndsAnEarlierTryFromAnotherHost` shows it. Neither gap has been shown on running processes.
+  A fix of each was tried and not kept: see [answers-2](answers-2.md#a-second-attempt-which-was-not-kept).
