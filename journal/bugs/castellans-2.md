@@ -9,5 +9,5 @@ No release has names with a `+`.
 - **Fix.** An invitation records whether the root signed it. One that it did not is refused once the name is marked (`Holder.NeedsRoot`). The entry that marks the name also changes its row,
   so a join at a voter that lags conflicts with it; no test covers that race. `issue` and `invite` want `--same-holder` for an owner whose names are all revoked.
 - **Tests.** `TestATokenForAnUnusedNameEndsWhenANameWithAPlusActsForIt` and `TestAFormerOwnersAccountsGoOnlyToTheSameHolderUnderANameWithAPlus`, both seen to fail without the fix. The tester's script passed once.
-- **Cost.** An honest token for `fay` ends too, and the refusal says how to invite again. The folder has no record of enrolled holders. So `issue` may want `--same-holder` though one of those still acts for the owner,
-  and does not want it if the owner only ever had invited names with a `+`. Either takes the root key.
+- **Cost.** An honest token for `fay` ends too, and the refusal says how to invite again. The folder has no record of enrolled holders. So `issue` may want `--same-holder` though one of those still acts for the owner.
+  It did not want it if the owner only ever had invited names with a `+`, until [chamberlains-2](chamberlains-2.md).

@@ -31,10 +31,13 @@ func Invitation(id pki.Identity, token []byte, tenure pki.Tenure) []byte {
 // ErrTakesRoot marks an invitation that no admin can make alone.
 var ErrTakesRoot = errors.New("takes the root key")
 
+// ErrUsedName marks the refusals of [UsedName].
+var ErrUsedName = errors.New("had a credential before")
+
 // UsedName is the refusal of a name that has had a holder, to a client.
 func UsedName(name string) error {
-	return fmt.Errorf("%s had a credential before, and a new one would own that holder's accounts and read their commands; "+
-		"choose another name, or add --same-holder if it is for the same user", name)
+	return fmt.Errorf("%s %w, and a new one would own that holder's accounts and read their commands; "+
+		"choose another name, or add --same-holder if it is for the same user", name, ErrUsedName)
 }
 
 // CheckLabel refuses a name that the nodes of an earlier release cannot read, until the log lists its keys.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
 	"tally/internal/state"
@@ -111,18 +112,16 @@ func (d *draft) markOwners() {
 	}
 }
 
-// ownerHasLeft reports whether a name's owner has had a credential, and no name acts for it now.
+// ownerHasLeft reports whether [enrol.CheckOwner] refuses a name.
 func (d *draft) ownerHasLeft(name string) bool {
-	owner := verify.Owner(name)
-	if !d.revoked.NameWasRevoked(owner) {
-		return false
-	}
+	var holders []*tallyv1.Holder
 	for row := range d.facts.Of(verify.FactHolder) {
-		if holder, _ := d.holder(row.Key); verify.Owner(row.Key) == owner && (len(holder.Keys) > 0 || holder.IsInvited() && holder.CheckInviter(row.Key, d.revoked) == nil) {
-			return false
+		if verify.Owner(row.Key) == verify.Owner(name) {
+			holder, _ := d.holder(row.Key)
+			holders = append(holders, describe(row.Key, holder, d.revoked, d.facts.Listing()))
 		}
 	}
-	return true
+	return enrol.CheckOwner(name, d.revoked, holders) != nil
 }
 
 // markReplaced tells the clients of the nodes' keys that the entry ends.

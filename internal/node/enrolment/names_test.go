@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"tally/internal/net/pki"
 	"tally/internal/ops/site"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
@@ -84,5 +85,23 @@ func TestAFormerOwnersAccountsGoOnlyToTheSameHolderUnderANameWithAPlus(t *testin
 			c.atBank(verb, owner+"+new", "--role", "client", "--same-holder")
 			c.atBank(verb, owner+"+next", "--role", "client")
 		}
+	}
+}
+
+func TestAnOwnerThatOnlyTheLogKnowsHasLeftHoweverItWasRevoked(t *testing.T) {
+	c := start(t)
+	for _, verb := range []string{"issue", "invite"} {
+		for _, former := range []struct{ by, label string }{{"serial", ""}, {"serial", "+old"}, {"name", "+old"}} {
+			owner, folder := verb+former.by+strings.TrimPrefix(former.label, "+"), filepath.Join(t.TempDir(), "former")
+			name := owner + former.label
+			c.MustRun("join", c.Invite(name, "--role", "client"), folder)
+			c.atBank("revoke", map[string]string{"name": name, "serial": pki.Serial(certificateIn(folder))}[former.by])
+			c.failsAtBank(exitFailed, verb+" "+owner+"+new --role client", owner+" had a credential before")
+			c.atBank(verb, owner+"+new", "--role", "client", "--same-holder")
+			c.atBank(verb, owner+"+next", "--role", "client")
+		}
+		owner := verb + "stays"
+		c.MustRun("join", c.Invite(owner, "--role", "client"), filepath.Join(t.TempDir(), owner))
+		c.atBank(verb, owner+"+new", "--role", "client")
 	}
 }

@@ -97,7 +97,7 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 		})
 	}
 	switch {
-	case errors.Is(untold, site.ErrNameTaken), errors.Is(untold, operator.ErrNameTaken):
+	case errors.Is(untold, site.ErrNameTaken), errors.Is(untold, operator.ErrNameTaken), errors.Is(untold, enrol.ErrUsedName):
 		return "", untold
 	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.Client):
 	case delegated(s), !s.Listing():

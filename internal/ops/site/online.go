@@ -131,11 +131,11 @@ func Holders(ctx context.Context, cluster *operator.Operator) (listing *tallyv1.
 // ErrNameTaken marks a name that the log gives to somebody else.
 var ErrNameTaken = errors.New("already has a credential")
 
-// Claim fails if a name that the folder is about to issue is somebody else's. A log that lists keys takes only the first
+// Claim fails if a name that the folder is about to issue is somebody else's, or acts for an owner who has left. A log that lists keys takes only the first
 // of two that are issued at once. An earlier one would take both, so there the name is reserved.
 func (s *Site) Claim(ctx context.Context, cluster *operator.Operator, h Holder) error {
 	if s.Listing() {
-		return checkFree(ctx, cluster, h)
+		return s.checkFree(ctx, cluster, h)
 	}
 	host, _ := os.Hostname() // What cannot be read stays empty.
 	path, _ := filepath.Abs(s.dir)
@@ -146,7 +146,7 @@ func (s *Site) Claim(ctx context.Context, cluster *operator.Operator, h Holder) 
 	})
 }
 
-func checkFree(ctx context.Context, cluster *operator.Operator, h Holder) error {
+func (s *Site) checkFree(ctx context.Context, cluster *operator.Operator, h Holder) error {
 	listing, err := Holders(ctx, cluster)
 	for _, holder := range listing.GetHolders() {
 		vacant := holder.GetState() == "revoked" || holder.GetState() == "lapsed"
@@ -154,7 +154,11 @@ func checkFree(ctx context.Context, cluster *operator.Operator, h Holder) error 
 			return fmt.Errorf("%s %w; choose another name, or revoke it first", h.Name, ErrNameTaken)
 		}
 	}
-	return err
+	if err != nil || h.SameHolder || !h.Roles.Has(pki.Client) {
+		return err
+	}
+	trust, err := s.authority.Trust()
+	return cmp.Or(err, enrol.CheckOwner(h.Name, trust.Revoked, listing.GetHolders()))
 }
 
 // currentTrust returns the folder's, unless the log has later issuing CAs.
