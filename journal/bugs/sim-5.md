@@ -1,6 +1,6 @@
 # sim-5: a voter is switched off just before its count finds out another's snapshot
 
-Open. It is [sim-3](sim-3.md) with another second fault: a voter that stays off, and not a second loss of data.
+It is [sim-3](sim-3.md) with another second fault: a voter that stays off, and not a second loss of data.
 
 - **Found by** the simulator, at seed 750042314 of `notarised-sitting`, one of 100,000 fresh seeds. A model traced it.
 - **Showed** as a log that waits, with a lost and unproven, b off for good and c voting. No check of safety failed.
@@ -11,7 +11,9 @@ Open. It is [sim-3](sim-3.md) with another second fault: a voter that stays off,
 - **Whose mistake.** By this reading, the simulator's. [The promises](../../docs/promises.md#the-fault-model) count a snapshot as lost data, however recent, so two voters were out at once. Nobody has tried to refute that.
 - **Not from [sim-2](sim-2.md).** With the product change of 977bc4ce taken out, the trace is the same, byte for byte.
 - **What an operator sees.** The log waits until the third voter is back. In a patched simulator that started b again after 3 s, a was readmitted with no operator's word, and the seed passed. This was not played on real processes.
-- **The fix to try.** Draw the same faults, and have `leaveTwo` note a voter that still has its snapshot's key (`reverts` in `overlap.go`). If that one then loses that very key to a peer's count, start the third again and demand progress of all three.
-  That is stricter than an excuse. It needs a test that holds it to this case, and a reviewer, since it changes what the simulator demands. It was not built, as the simulator was frozen for the round's last run of CI.
-  To let the voter keep its key on its notary's word would also end the wait. But the count is what finds out a voter whose notary has gone back with it.
-- **Test.** The expected failure `TestTheSimulatorLeavesTwoVotersAloneOnlyIfBothKeepTheirKeys` plays the seed. A change to the core may give it another story, so it is not marked as certain.
+- **Fix.** The same faults are drawn, every check of safety stays, and the two voters still get their whole time to recover. So a seed that passed is played as before.
+  If they fail, the third is started again only if one of them was found out by a witness, after a snapshot that was its last harm and that no notary refused, and its seat still has that snapshot's key (`foundOutLate` in `overlap.go`).
+  All three must then recover within the usual time. That is stricter than an excuse. The product is unchanged.
+- **Not done.** To let the voter keep its key on its notary's word would also end the wait. But the count is what finds out a voter whose notary has gone back with it.
+- **Tests.** `TestASeedThatSwitchesAVoterOffJustBeforeAnotherIsFoundOutRecovers` plays the seed, and was seen to fail without the change.
+  `TestOnlyASnapshotThatIsFoundOutLateLetsTwoVotersWaitForTheThird` holds the change to this case: a wiped disk, a lost notary, and a third voter that does not help all still fail.

@@ -49,13 +49,3 @@ func TestTheLogGoesOnAfterAVoterLosesTheKeyOfItsNextNotary(t *testing.T) {
 		}
 	}
 }
-
-// A voter goes back to a snapshot that its notary cannot refuse. A second is switched off for good, just before its count finds the first out.
-func TestTheSimulatorLeavesTwoVotersAloneOnlyIfBothKeepTheirKeys(t *testing.T) {
-	const seed = 750042314
-	if r := Run(seed, NotarisedSitting, nil); r.Promise == "liveness" {
-		knownbugs.Show(t, "seed %d: %s", seed, r.Detail)
-	} else if r.Promise != "" {
-		t.Fatalf("seed %d: %s: %s", seed, r.Promise, r.Detail)
-	}
-}

@@ -42,3 +42,55 @@ func TestOnlyALossThatCameBeforeASnapshotWasFoundOutExcusesAStop(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyASnapshotThatIsFoundOutLateLetsTwoVotersWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	const waits = "waits for the third after a snapshot"
+	for name, want := range map[string]struct {
+		reverts bool
+		then    func(*bench)
+		waits   int
+		broken  string
+	}{
+		"it is found out":          {true, func(*bench) {}, 1, ""},
+		"the third does not help":  {true, func(s *bench) { s.machines[b].notary.gone = true }, 1, "liveness"},
+		"it is wiped instead":      {false, (*bench).wipeTheFirst, 0, "liveness"},
+		"it is wiped as well":      {true, (*bench).wipeTheFirst, 0, "liveness"},
+		"its notary stops instead": {false, func(s *bench) { s.machines[a].notary.gone = true }, 0, "liveness"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newNotarised(t)
+			for _, m := range s.machines {
+				m.core.UseCounts()
+			}
+			image := s.machines[a].takeImage()
+			s.pass(100 * ms)
+			if s.machines[b].halt(); want.reverts {
+				s.machines[a].notary.downUntil = s.now + time.Second
+				s.machines[a].revertTo(image)
+			}
+			s.pass(2 * time.Second)
+			want.then(s)
+			s.demandProgress([]string{"a", "c"})
+			if s.result.Stats[waits] != want.waits || s.result.Promise != want.broken {
+				t.Errorf("%s %s, after %v\n%s", s.result.Promise, s.result.Detail, s.result.Stats, s.describe())
+			}
+		})
+	}
+}
+
+func (s *bench) wipeTheFirst() {
+	m := s.machines[a]
+	m.halt()
+	m.disk = disk{}
+	m.harm()
+	switchOn(m)
+}
+
+func TestASeedThatSwitchesAVoterOffJustBeforeAnotherIsFoundOutRecovers(t *testing.T) {
+	t.Parallel()
+	if r := Run(750042314, NotarisedSitting, nil); r.Promise != "" {
+		t.Errorf("%s: %s", r.Promise, r.Detail)
+	}
+}

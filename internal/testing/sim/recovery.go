@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/verify"
 )
 
 func (w *world) recoverFromFaults() {
@@ -64,6 +65,14 @@ func (w *world) demandProgress(seats []string) {
 	case w.runUntil(from+recoverFor, func() bool { return w.recovered(seats, from) }):
 	case w.lostTwoAtOnce():
 		w.note("stops after two losses at once")
+	case len(seats) < verify.Seats && w.foundOutLate():
+		// That loss was not over when the third was switched off. The log may wait for the third, and for nothing else.
+		w.note("waits for the third after a snapshot")
+		for _, m := range w.machines {
+			m.off = false
+			m.start()
+		}
+		w.demandProgress([]string{"a", "b", "c"})
 	default:
 		w.fail("liveness", "no recovery %v after the last fault:\n%s", recoverFor, w.describe())
 	}
