@@ -1,6 +1,7 @@
 package successor_test
 
 import (
+	"crypto/x509"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,11 @@ func (d *drill) foundOnTheFirstVoter() {
 	for _, n := range slices.Concat(d.Voters[1:], d.Notaries) {
 		n.Kill()
 	}
+	d.succeedWithTheFirstVoter()
+}
+
+// succeedWithTheFirstVoter follows the runbook, once every node is down. That voter's notary survives, and so do those spared.
+func (d *drill) succeedWithTheFirstVoter(spared ...*testcluster.Node) {
 	d.fence(d.Voters[0])
 	nodes := d.planVoters("d", "e")
 	found := d.found(nodes...)
@@ -25,7 +31,7 @@ func (d *drill) foundOnTheFirstVoter() {
 		nodes, found = append(nodes, notary), append(found, "--notary", name+"="+notary.Address)
 	}
 	d.mustFound(found)
-	d.begin([]*testcluster.Node{d.Voters[0], d.Notaries[0]}, nodes...)
+	d.begin(append(spared, d.Voters[0], d.Notaries[0]), nodes...)
 	d.AwaitAlarm("", "resume_needed")
 	d.Resume()
 }
@@ -34,26 +40,42 @@ func credentialsIn(folder string) *pki.Credentials {
 	return logtest.Must(pki.Load(filepath.Join(folder, config.CredentialFile), filepath.Join(folder, pki.CAFile)))
 }
 
+func (d *drill) awaitLoggedRevocation(n *testcluster.Node, certificate *x509.Certificate) {
+	d.Await(func() error {
+		if !credentialsIn(n.Dir).Logged().Revoked.Covers(certificate) {
+			return errors.New(n.Name + " knows of no logged revocation")
+		}
+		return nil
+	})
+}
+
 func TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{Notaries: true})
 	eve := d.issueEve()
-	awaitRevoked := func(n *testcluster.Node) {
-		d.Await(func() error {
-			if !credentialsIn(n.Dir).Logged().Revoked.Covers(eve) {
-				return errors.New(n.Name + " knows of no logged revocation")
-			}
-			return nil
-		})
-	}
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
-	awaitRevoked(d.Notaries[0])
+	d.awaitLoggedRevocation(d.Notaries[0], eve)
 	d.foundOnTheFirstVoter()
-	awaitRevoked(d.Voters[0])
+	d.awaitLoggedRevocation(d.Voters[0], eve)
 	if out := d.Run("submit", "she is back", "--connection", d.UserDir("eve"), "--timeout", "2s"); out.Code == 0 {
 		t.Error("eve saves a command")
 	}
+}
+
+func TestALostVotersNotaryGivesASuccessorARevocationThatItAloneKnows(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{Notaries: true})
+	eve := d.issueEve()
+	d.Voters[0].Stop()
+	d.Notaries[0].Stop()
+	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
+	d.awaitLoggedRevocation(d.Notaries[1], eve)
+	for _, n := range slices.Concat(d.Voters[1:], d.Notaries[1:]) {
+		n.Kill()
+	}
+	d.succeedWithTheFirstVoter(d.Notaries[1])
+	d.awaitLoggedRevocation(d.Voters[0], eve)
 }
 
 func TestASuccessorTakesTheKeysWhoseRenewalsItHasLost(t *testing.T) {
