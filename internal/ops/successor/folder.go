@@ -72,13 +72,19 @@ func (w *folder) issued(name string) (ever, valid bool) {
 	return ever, valid
 }
 
+// used reports a name that the folder has issued, or that a survivor's log has listed.
+func (w *folder) used(name string) bool {
+	ever, _ := w.issued(name)
+	return ever || slices.ContainsFunc(w.request.Survivors, func(s Survivor) bool { return slices.Contains(s.Holders, name) })
+}
+
 func (w *folder) checkNames(source string) error {
 	if err := w.request.Notaries.Check(w.request.Voters); err != nil {
 		return err
 	}
 	for _, v := range w.request.Voters {
 		for _, holder := range w.request.Notaries.Holders(v) {
-			if ever, _ := w.issued(holder.Name); ever && !slices.Contains(w.record.Voters, v) {
+			if w.used(holder.Name) && !slices.Contains(w.record.Voters, v) {
 				return fmt.Errorf("the name %s has been used; a new voter needs a new one", holder.Name)
 			}
 		}

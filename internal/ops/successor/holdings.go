@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"tally/internal/net/pki"
 	"tally/internal/replica/snapshot"
@@ -21,6 +22,9 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 	s.First, s.Rules = n.store.First(), n.genesis.BirthRules()
 	if facts, err := n.snapshotFacts(); err == nil {
 		s.Rules = max(s.Rules, facts.Rules())
+		for row := range facts.Of(verify.FactHolder) {
+			s.Holders = append(s.Holders, row.Key)
+		}
 	}
 	lost := n.genesis.Lost()
 	n.readLog(ctx, s, func(index uint64, r store.Record) {
@@ -34,6 +38,8 @@ func (n *stopped) describeHoldings(ctx context.Context, s *Survivor) {
 		}
 		n.noteFacts(r, s)
 	})
+	slices.Sort(s.Holders)
+	s.Holders = slices.Compact(s.Holders)
 	if s.Thin {
 		s.Lost = nil
 	} else {
@@ -61,13 +67,15 @@ func (n *stopped) snapshotFacts() (*state.Facts, error) {
 	return nil, err
 }
 
-// noteFacts remembers the rules that a record puts in force, and the place that it gives the archive.
+// noteFacts remembers the rules that a record puts in force, the holders that it lists, and the place that it gives the archive.
 func (n *stopped) noteFacts(r store.Record, s *Survivor) {
 	changes := changesOf(r.Entry, r.Result)
 	s.Rules = max(s.Rules, rulesIn(changes))
 	for _, c := range changes {
 		if c.Type == verify.FactArchive && c.Key == state.ArchivePlaceKey {
 			n.logged = string(c.Value)
+		} else if c.Type == verify.FactHolder {
+			s.Holders = append(s.Holders, c.Key)
 		}
 	}
 }

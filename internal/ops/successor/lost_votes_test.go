@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/base/jsonfile"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
+	"tally/internal/net/pki"
 	"tally/internal/ops/successor"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -181,4 +183,26 @@ func TestDamageToTheVotesOfAnOldCheckpointNeedsNoGiveUp(t *testing.T) {
 	if f := d.mustFound(d.found(d.planVoters("d", "e")...), "--dry-run"); f.Certified <= last {
 		t.Errorf("it has %d certified entries, without entry %d", f.Certified, last)
 	}
+}
+
+func TestARetiredVotersFileDoesNotStandInForLostVotes(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	a, retired, next := d.Voters[0], d.Voters[1], d.AddNode("next", pki.Voter)
+	retired.Stop()
+	next.Start()
+	next.Status()
+	d.MustRun("replace", retired.Name, "--with", next.Address)
+	d.submit(pay(5), a)
+	d.Voters[2].Kill()
+	next.Kill()
+	a.Stop()
+	d.fence(a, retired)
+	found := append(d.found(d.planVoters("d", "e")...), "--dry-run")
+	d.MustRun(found...)
+
+	damaged := logtest.Must(successor.ReadSurvivor(d.files[0]))
+	damaged.LostVotes = true
+	testkit.Must(t, jsonfile.Write(d.files[0], damaged, 0o600))
+	d.MustFail(4, found, "its last votes", "--give-up ")
 }

@@ -51,10 +51,13 @@ func (h *held) withUnslotted(u consensus.Unslotted) *held {
 	return &longer
 }
 
-// oweLostVotes is for a founding in which no surviving voter has all its votes. Nothing then says how many entries they were for.
+// oweLostVotes is for a founding in which no sitting voter has survived with all its votes. Nothing then says how many entries they were for.
 // If one has, the others are the two voters whose data any successor does without.
 func (e *estate) oweLostVotes(survivors []Survivor) {
-	if slices.ContainsFunc(survivors, func(s Survivor) bool { return s.Key != nil && s.Certificate != nil && !s.LostVotes && !s.Restored }) {
+	if slices.ContainsFunc(survivors, func(s Survivor) bool {
+		_, sits := e.trust.History().Membership().SeatOf(s.Name)
+		return sits && s.Key != nil && s.Certificate != nil && !s.LostVotes && !s.Restored
+	}) {
 		return
 	}
 	for _, s := range survivors {
