@@ -31,7 +31,7 @@ func (k *Keeper) reportArchive(err error, failing time.Duration) {
 	alarms, vanished := k.options.Alarms, k.vanished
 	if vanished != nil {
 		detail := "No node prunes its log, since " + vanished.Error()
-		if errors.Is(err, archive.ErrNoStart) {
+		if errors.Is(err, archive.ErrNoStart) && !k.passesLoss {
 			detail += ". This node saves no later packs either, until the one before its log is back or given up"
 		}
 		alarms.Raise(alarmArchiveIncomplete, detail, k.mendAdvice(vanished))

@@ -187,6 +187,7 @@ func TestTheAlarmSaysThatALostEndStopsTheSavingUntilItIsGivenUp(t *testing.T) {
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		_, s := losesItsEnd(t, h)
+		loseRoots(t, s)
 		s.reportArchive(retainAWhile(s), 0)
 		if alarms := fmt.Sprint(s.options.Alarms.List()); !strings.Contains(alarms, "saves no later packs") {
 			t.Errorf("its alarms are %s", alarms)

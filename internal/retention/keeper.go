@@ -45,6 +45,7 @@ type Keeper struct {
 	identified bool
 	rewound    bool   // archived was set back, so a zero there no longer means that it is unset
 	stalled    bool   // the last step saved nothing
+	passesLoss bool   // the last saveAfterLoss went well
 	stepped    uint64 // the length of the last step
 	detour     detour
 	stateless  detour

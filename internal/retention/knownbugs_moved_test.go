@@ -27,10 +27,11 @@ func TestAnArchiveThatWasJustMovedOutlastsAPowerCutBeforeAnyNodeUsesIt(t *testin
 	}
 }
 
-func TestAnArchiveThatHasLostItsEndGetsTheLaterPacks(t *testing.T) {
+func TestAnArchiveThatHasLostItsEndGetsTheLaterPacksWithNoRoots(t *testing.T) {
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, s := losesItsEnd(t, h)
+		loseRoots(t, s)
 		if err := retainAWhile(s); len(objects.objects("packs/*/*16384.head")) == 0 {
 			knownbugs.Show(t, "the last pack is not saved: %v", err)
 		}

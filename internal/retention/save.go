@@ -55,6 +55,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 	}
 	if k.identified && to > from {
 		var held uint64
+		var afterLoss error
 		source := archiveSource{Store: k.log, keeper: k, dated: k.stepped == 0 && k.followsGap(use.Archive, from)}
 		if source.dated {
 			to = min(to, packEnd(from)+archive.PackSize)
@@ -67,10 +68,13 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 			checkDue = checkDue || k.vanished != nil && (k.stalled || from < k.vanished.End && held > k.vanished.First)
 		} else if errors.Is(err, archive.ErrNoStart) && from >= k.log.First()+archive.PackSize {
 			k.rewind(from - archive.PackSize) // The next step saves the pack before again.
+		} else if errors.Is(err, archive.ErrNoStart) {
+			afterLoss = k.saveAfterLoss(use.Archive, from, limit)
 		}
 		if k.stalled = held <= from; unsavable(err) {
 			err = errors.Join(err, k.takeDetour(&k.detour, use.Archive, held, limit), k.passLostPack(use.Archive, held, to))
 		}
+		err = errors.Join(err, afterLoss)
 	}
 	more, saved := more && err == nil, k.archived.Load()
 	if k.identified && checkDue {
