@@ -19,6 +19,10 @@ To refuse is better than that, so the nodes refuse again. `tally audit` still pr
 Even that fix left the packs that were sealed only together with the lost ones, at most 63, and the results between two losses.
 The next attempt should keep the packs' roots in the replicated state, which was not tried.
 
+**A fourth look** weighed that on paper, and built nothing. The expected failure has the sibling hash nowhere, and roots in the state cannot bring back one that is already gone.
+They would help only packs pruned from now on, whose roots every pruning node and backup keeps already. They would also change the state and its snapshots, with no time left to test that.
+The code is as it was. [curators-1](curators-1.md) now has a test, which any next attempt must pass.
+
 **Test.** `TestANodeReadsPacksWhoseHeadsAreLostWithNoVotersRoots`, `TestARestoreKeepsTheRootsOfPacksThatTheBackupLacks`, and `TestALearnersRootsProveThePacksBesideTwoThatAreLost`, which was seen to fail with no learner asked.
 
 **Cost.** A read of a lost pack lists its group, at most every 2 s. A learner keeps 84 bytes for each pack that it prunes.

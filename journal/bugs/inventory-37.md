@@ -12,6 +12,9 @@
 
 To serve them so was tried, and taken out with that bug's third fix.
 
+A later look, on paper only, found no other small fix. The pack's root would not do: the proof needs the hashes inside the pack, after the log's end.
+Nodes would have to keep those for every pruned entry, or a node that skips would have to fetch and keep the path from its old log's end, in both trees, while others still have it. Neither was built.
+
 **Test.** `TestALogThatStartsInsideAGivenUpPackPrunesOnAndServesItsPart`. `TestALogThatWasSetAsideWithWrongResultsIsNotServed` guards the proof.
 
 **Cost.** Each such read opens the folder again.
