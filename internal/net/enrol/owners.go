@@ -21,20 +21,18 @@ func CheckOwner[H Described](name string, revoked pki.Revocations, holders []H) 
 	if owner == name {
 		return nil
 	}
-	marked := revoked.OnlyUsed(owner)
-	ended := revoked.NameWasRevoked(owner) && !marked
+	used := revoked.NameWasRevoked(owner)
 	for _, holder := range holders {
 		switch {
 		case verify.Owner(holder.GetName()) != owner:
 		case holder.GetState() == "revoked": // A revocation by serial number leaves no other trace of the name.
-			ended = true
-		case holder.GetState() == "lapsed": // Its invitation has marked the owner, and may be made again.
-			marked = marked && holder.GetName() != name
+			used = true
+		case holder.GetState() == "lapsed": // It may have marked the owner, but so may a name whose revocation has left no row.
 		case slices.Contains(holder.GetRoles(), pki.Client.String()):
 			return nil
 		}
 	}
-	if ended || marked {
+	if used {
 		return UsedName(owner)
 	}
 	return nil

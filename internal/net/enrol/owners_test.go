@@ -28,7 +28,7 @@ func TestAnOwnerHasLeftOnceNoClientActsForIt(t *testing.T) {
 		"another label acts":            {revoked, []string{"u+a client revoked", "u+b client folder"}, false},
 		"another label is invited":      {revoked, []string{"u+a client invited"}, false},
 		"another label has lapsed":      {marked, []string{"u+a client lapsed"}, true},
-		"this label has lapsed":         {marked, []string{"u+new client lapsed"}, false},
+		"this label has lapsed":         {marked, []string{"u+new client lapsed"}, true},
 		"it has, and the owner is gone": {revoked, []string{"u+new client lapsed"}, true},
 		"a monitor has taken the name":  {revoked, []string{"u monitor enrolled"}, true},
 	} {

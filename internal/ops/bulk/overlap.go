@@ -50,7 +50,7 @@ func (j *Job) checkOverlaps(ctx context.Context, state standing, left []uint32) 
 	if err := j.judge(ctx, c, j.listOverlaps(c, left, entries)); err != nil {
 		return 0, err
 	}
-	if err := j.checkPostsKnown(ctx, c, left); err != nil {
+	if err := j.checkPosts(ctx, c, left); err != nil {
 		return 0, err
 	}
 	if state.marked {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +52,23 @@ func TestAPostThatTheLedgerWillJudgeStopsNoOtherLine(t *testing.T) {
 
 	w = newWorld(t, newest)
 	w.want(w.jobOf("feb", salaryLine+postLine), "ok, 1 booked, 0 before, 1 refused")
+}
+
+// labelled is the user under another of its names.
+type labelled struct{ *world }
+
+func (labelled) Name() string { return user + "+payroll" }
+
+func TestAnyNameOfAnOwnerFindsItsHold(t *testing.T) {
+	w, february := afterJanuary(t, billsHold)
+	w.want(through(labelled{w}, february(salaryLine+postLine)), "ok, 2 booked")
+}
+
+func TestAPostIsNotTakenForComparedOnceItsHoldStandsElsewhere(t *testing.T) {
+	w, february := afterJanuary(t, pay(1, 6, 200))
+	file := salaryLine + strings.Replace(holdLine, `"to": 6`, `"to": 906`, 1) + postLine
+	w.want(february(file), "ok, 1 booked, 0 before, 2 refused")
+	w.must(billsHold)
+	w.want(february(file), "Line 3 posts the hold H1", "other accounts", "nothing was sent")
+	w.want(february(salaryLine+postLine), "1 of its unpaid lines")
 }

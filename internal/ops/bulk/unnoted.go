@@ -3,7 +3,6 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -132,13 +131,12 @@ func (j *Job) findHolds(ctx context.Context, places []uint32) (map[ledger.HoldID
 	asking.SetLimit(overlapQueries)
 	for _, id := range posted {
 		asking.Go(func() error {
-			hold, err := askFor[ledger.HoldState](ctx, j, ledger.HoldQuery(id))
-			if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
-				return nil
+			hold, stands, err := j.findHold(ctx, id)
+			if stands {
+				mu.Lock()
+				defer mu.Unlock()
+				holds[id] = hold
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			holds[id] = route{hold.From, hold.To}
 			return err
 		})
 	}

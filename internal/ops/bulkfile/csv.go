@@ -44,32 +44,41 @@ func findHeader(text []byte) (skipped, offset int, separator rune, _ error) {
 	return 0, 0, 0, errors.New("is not JSON Lines, and has no CSV header above its rows; the first row must name the columns, such as: from,to,amount,reference,date,memo")
 }
 
-func cellsOf(line []byte, separator rune) []string {
-	cells, _ := newCSVReader(bytes.NewReader(line), separator).Read() // A title need not be CSV.
+// cellsOf gives the first row of a text that need not be CSV.
+func cellsOf(text []byte, separator rune) []string {
+	r := newCSVReader(bytes.NewReader(text), separator)
+	r.LazyQuotes = true
+	cells, _ := r.Read()
 	return cells
 }
 
+func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
+
 func filledCells(line []byte, separator rune) []string {
-	return slices.DeleteFunc(cellsOf(line, separator), func(cell string) bool { return strings.TrimSpace(cell) == "" })
+	return slices.DeleteFunc(cellsOf(line, separator), isBlank)
 }
 
 // checkTitles refuses what may be a row above the header, as in a sheet that was sorted with it.
+// A row may have several lines, and a title an open quote, so one may begin at any line.
 func checkTitles(titles, header []byte, separator rune) error {
-	number, width := 0, len(filledCells(header, separator))
+	width := len(filledCells(header, separator))
 	typeAt := slices.IndexFunc(cellsOf(header, separator), func(cell string) bool { return columnName(cell) == "type" })
+	isType := func(cell string) bool { return slices.Contains(rowTypes, strings.ToLower(strings.TrimSpace(cell))) }
+	number, rest := 0, titles
 	for line := range bytes.Lines(titles) {
 		number++
 		cells, likeRow := filledCells(line, separator), 0
 		for _, cell := range cells {
-			if cell = withoutCurrency(cell); (Format{}).readings(cell) != nil || slices.Contains(rowTypes, strings.ToLower(cell)) {
+			if cell = withoutCurrency(cell); (Format{}).readings(cell) != nil || isType(cell) {
 				likeRow++
 			}
 		}
-		all := cellsOf(line, separator)
-		typed := typeAt >= 0 && typeAt < len(all) && slices.Contains(rowTypes, strings.ToLower(strings.TrimSpace(all[typeAt])))
-		if likeRow >= 2 || likeRow == 1 && len(cells) >= width || typed && len(cells) >= 2 {
+		row := cellsOf(rest, separator)
+		typed := typeAt >= 0 && typeAt < len(row) && isType(row[typeAt]) && len(slices.DeleteFunc(row, isBlank)) >= 2
+		if likeRow >= 2 || likeRow == 1 && len(cells) >= width || typed {
 			return lineError(number, errors.New("it is above the header, and looks like a row; move the header to the top, or delete this line if it is a title"))
 		}
+		rest = rest[len(line):]
 	}
 	return nil
 }
