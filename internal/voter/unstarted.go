@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/rollback"
+	"tally/internal/replica"
 	"tally/verify"
 )
 
@@ -31,15 +32,20 @@ func (v *Voter) showUnstarted(records []consensus.Record, damaged bool) error {
 			return err
 		}
 	}
-	core, err := consensus.New(consensus.Config{
-		Identity: v.identity, Standing: standing, Origin: v.origin, Keys: v.keys.public(), Trust: view.Trust, Order: view.Order,
-		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(0, 0)), Timing: consensus.DefaultTiming(),
-	}, records, v.clock())
+	core, err := v.idleCore(view, standing, records)
 	u := &v.unstarted
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.core, u.standing, u.elsewhere = core, standing, elsewhere
 	return err
+}
+
+// idleCore is only for looking at the disk. It knows no ids, and cannot sign.
+func (v *Voter) idleCore(view *replica.View, standing rollback.Standing, records []consensus.Record) (*consensus.Core, error) {
+	return consensus.New(consensus.Config{
+		Identity: v.identity, Standing: standing, Origin: v.origin, Keys: v.keys.public(), Trust: view.Trust, Order: view.Order,
+		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(0, 0)), Timing: consensus.DefaultTiming(),
+	}, records, v.clock())
 }
 
 func (u *unstarted) hide() {

@@ -60,7 +60,7 @@ func (o *Origin) mayHaveSignedChain(at position.Position, chain verify.Hash) boo
 }
 
 // Forgot reports whether a certificate bears a signature of one of the keys, on a slot that this process cannot have signed.
-// A nil origin, as before a process's first core, holds nothing.
+// A nil origin holds nothing.
 func (o *Origin) Forgot(cert verify.Certificate, keys []verify.PublicKey) bool {
 	signed := slices.ContainsFunc(cert.Signatures[:], func(s verify.Signature) bool {
 		return slices.ContainsFunc(keys, func(key verify.PublicKey) bool { return s.KeyID == verify.KeyID(int(s.Seat), key) })
