@@ -56,7 +56,7 @@ func buildOutside(t *testing.T) (program string) {
 		{"build", "-mod=mod"},
 	} {
 		command := exec.CommandContext(t.Context(), "go", args...)
-		command.Dir = dir
+		command.Dir, command.Env = dir, append(os.Environ(), "GOWORK=off") // A go.work above the folder would take it in.
 		if out, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("go %v: %v\n%s", args, err, out)
 		}
