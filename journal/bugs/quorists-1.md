@@ -11,4 +11,6 @@
 
 **Tests.** `TestADiskHoldsTheTermThatItsVotesHaveReached` fails without the fix and passes with it, and holds the five cases that must not count. On three cores the tester's script failed 4 of 4 runs before, and passed 4 of 4 after.
 
+A model reviewer could not refute that it is safe. 20,000 fresh seeds of each of the simulator's four models passed, though they seldom take this branch. A new tester met the trigger, and failed to break it.
+
 **Cost.** None.

@@ -74,7 +74,7 @@ func checkTitles(titles, header []byte, separator rune) error {
 			}
 		}
 		row := cellsOf(rest, separator)
-		typed := typeAt >= 0 && typeAt < len(row) && isType(row[typeAt]) && len(slices.DeleteFunc(row, isBlank)) >= 2
+		typed := len(cells) > 0 && typeAt >= 0 && typeAt < len(row) && isType(row[typeAt]) && len(slices.DeleteFunc(row, isBlank)) >= 2
 		if likeRow >= 2 || likeRow == 1 && len(cells) >= width || typed {
 			return lineError(number, errors.New("it is above the header, and looks like a row; move the header to the top, or delete this line if it is a title"))
 		}
