@@ -42,6 +42,8 @@ type Config struct {
 	Latency func() time.Duration
 	// Hints names more voters for Follow to try. It may be nil.
 	Hints func() []string
+	// AwaitsCarried reports that Follow must take nothing until some source has all that a successor inherits. It may be nil.
+	AwaitsCarried func() bool
 	// Learners lists full learners that are likely to hold the log. It may be nil.
 	Learners func() []string
 	// Doubts reports whether a certificate from the peer at an address may be the work of retired keys. It may be nil.

@@ -105,6 +105,13 @@ func (v *Voter) InheritsFrom(address string) bool {
 	return sources != nil && slices.Contains(*sources, address)
 }
 
+// AwaitsCarried reports that this voter lacks carried entries, and has no file of them. It must not take only some:
+// the genesis names no certificate between the source's end and the base, so a node there can lend the new voters no snapshot.
+func (v *Voter) AwaitsCarried() bool {
+	genesis := v.cfg.Replica.Trust().History().Genesis()
+	return v.cfg.Replica.Store().Size() < genesis.Inherited() && v.sources.Load() == nil && genesis.Base.Eras[len(genesis.Base.Eras)-1].Cluster.Carried()
+}
+
 func (v *Voter) acceptCarried(ctx context.Context, file *carried.File) error {
 	for ctx.Err() == nil {
 		block, err := file.Next()

@@ -25,6 +25,12 @@ type Offer struct {
 // streams reports whether the node could send the log as it grows, from the voter's next entry.
 func (o Offer) streams(h Head) bool { return o.Voter && o.Oldest <= h.Size && o.Size >= h.Inherited }
 
+// HasInherited reports a node from which a successor's voter can get the end of what it inherits. A learner that holds
+// just that much may be the thin one that those entries were carried over from.
+func (o Offer) HasInherited(h Head) bool {
+	return o.Size > h.Inherited || o.Voter && o.Size == h.Inherited
+}
+
 // lead is 1 for an offer that is ahead of h, -1 for one that is behind, and 0 if the offer cannot tell.
 func (o Offer) lead(h Head) int {
 	switch {

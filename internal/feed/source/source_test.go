@@ -78,3 +78,16 @@ func TestEveryKnownAddressIsAskedInTime(t *testing.T) {
 		t.Errorf("five searches asked %v", asked)
 	}
 }
+
+func TestWhoHasAllThatASuccessorInherits(t *testing.T) {
+	for o, want := range map[source.Offer]bool{
+		{Size: 19, Voter: true}: false,
+		{Size: 20, Voter: true}: true,
+		{Size: 20}:              false,
+		{Size: 21}:              true,
+	} {
+		if got := o.HasInherited(source.Head{Size: 10, Inherited: 20}); got != want {
+			t.Errorf("%+v: %v", o, got)
+		}
+	}
+}

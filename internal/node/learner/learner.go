@@ -76,6 +76,7 @@ func New(cfg Config) *Learner {
 	if v := cfg.Voter; v != nil {
 		cfg.Replica.SignWith(v.Attest)
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
+		ranges.AwaitsCarried = v.AwaitsCarried
 		stripes.Voter = &mesh.Voter{
 			Sealer: v.Sealer, Amend: l.amendRoster, Latency: v.Latency,
 			Starved:  func(name, address string, size uint64) { l.register.Starved(name, address, size) },
