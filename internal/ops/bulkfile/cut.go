@@ -13,7 +13,7 @@ import (
 func (t *table) doubtEnd(r *row) (d doubt) {
 	last := len(r.cells) - 1
 	cut := slices.DeleteFunc(slices.Clone(t.columns[last+1:]), func(column string) bool { return column == "" })
-	if strings.EqualFold(t.cell(r.cells, "type"), "leg") {
+	if t.Legs || strings.EqualFold(t.cell(r.cells, "type"), "leg") {
 		d.err = errors.New("it is the last and has no line end, so further legs of its command may be cut off; if it is whole, end the line")
 	}
 	if len(cut) > 0 {

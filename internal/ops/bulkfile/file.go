@@ -37,6 +37,8 @@ type Format struct {
 	Ignore []string
 	// Total, unless it is empty, is what the amounts must add up to, written as they are.
 	Total string
+	// Legs says that the whole file is one command, so that every row is a leg.
+	Legs bool
 }
 
 // Line is one command of a file. Its bytes are the file's, and must not be changed.

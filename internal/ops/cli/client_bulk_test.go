@@ -255,3 +255,15 @@ func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {
 	s.AwaitCleared("references_cut_short")
 	s.wantBalance(5, 10)
 }
+
+func TestAFileOfLegsMustEndItsLastLineOrHaveATotal(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--count", "2")
+	const rows = "from,to,amount\n1,2,1.00\n1,3,2.00"
+	s.want(1, "further legs", "legs", s.write("cut.csv", rows), "--decimals", "2")
+	s.MustRun("legs", s.write("summed.csv", rows), "--decimals", "2", "--total", "3.00")
+	s.MustRun("legs", s.write("ended.csv", rows+"\n"), "--decimals", "2")
+	if got := s.field("balance", "balance", "2"); got != "200" {
+		t.Errorf("two cycles paid %s", got)
+	}
+}
