@@ -11,6 +11,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // edited writes a copy of a receipt file with a change.
@@ -76,5 +77,18 @@ func TestBoundsAreLoggedAndHeldTo(t *testing.T) {
 	s.want(4, "full", "open", "3", "--connection", s.UserDir("ann"))
 	if tailed := s.MustRun("tail", "--json", "--from", "0", "--until", s.field("index", "submit", "end")); !strings.Contains(tailed, `"command":null,"summary":"rules, secret, time, listing"`) {
 		t.Errorf("the switch is not shown, or its secret is:\n%.3000s", tailed)
+	}
+}
+
+func TestAReceiptThatCannotBeMergedIsNotOverwritten(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	path := filepath.Join(s.dir, "receipt")
+	index := s.field("index", "open", "2", "--memo", "the signed invoice", "--receipt", path)
+	// A successor has the same entry under another cluster's id.
+	cluster, ancestor := s.ClientConfig("admin").Trust.History().Cluster(), verify.ClusterID{1}
+	earlier := strings.ReplaceAll(s.read(path), cluster.String(), ancestor.String())
+	s.want(1, "give --receipt a new file", "entry", index, "--receipt", s.write("receipt", earlier))
+	if s.read(path) != earlier {
+		t.Error("the earlier cluster's receipt is gone")
 	}
 }
