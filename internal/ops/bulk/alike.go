@@ -2,18 +2,12 @@ package bulk
 
 import (
 	"bytes"
-	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
 	"maps"
 	"runtime"
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
-	"tally/client"
 	"tally/ledger"
 )
 
@@ -131,87 +125,4 @@ func (j *Job) alikeAmong(left []uint32) (groups [][]uint32) {
 	}
 	slices.SortFunc(groups, slices.Compare)
 	return groups
-}
-
-// memoOfLine is a line's name and the hash of its memo.
-type memoOfLine struct {
-	name ledger.Digest
-	memo [sha256.Size]byte
-}
-
-// matchMemos chooses anew which lines of each name are left, so that a line whose own memo is in the log is not among them.
-func (j *Job) matchMemos(ctx context.Context, state standing, left []uint32) ([]uint32, error) {
-	// The first lines of a name were taken for the booked ones.
-	groups := slices.DeleteFunc(j.alikeAmong(left), func(places []uint32) bool { return isLeft(left, places[0]) })
-	if len(groups) == 0 {
-		return left, nil
-	}
-	unpaid := map[ledger.Digest]int{}
-	for _, places := range groups {
-		unpaid[j.names[places[0]]] = 0
-	}
-	booked, err := j.readMemos(ctx, state, unpaid)
-	if errors.Is(err, client.ErrPruned) {
-		return nil, fmt.Errorf("%s %w, and %s. Some lines, first line %d, differ from others only in their memos, and the entries that show which are paid are gone. "+
-			"Give such lines the same memo", j.File.Name, ErrAlike, j.nothingSent(), j.line(groups[0][0]).Row)
-	} else if err != nil {
-		return nil, fmt.Errorf("read which of the lines that differ only in their memos are paid: %w", err)
-	}
-	left = slices.DeleteFunc(left, func(place uint32) bool {
-		_, doubted := unpaid[j.names[place]]
-		if doubted {
-			unpaid[j.names[place]]++
-		}
-		return doubted
-	})
-	for _, places := range groups {
-		name := j.names[places[0]]
-		unmatched := slices.DeleteFunc(slices.Clone(places), func(place uint32) bool {
-			if place < state.Unlisted {
-				return true
-			}
-			key := memoOfLine{name, sha256.Sum256(j.line(place).Memo)}
-			if booked[key] == 0 {
-				return false
-			}
-			booked[key]--
-			return true
-		})
-		left = append(left, unmatched[len(unmatched)-unpaid[name]:]...) // Any before those have had their memos edited.
-	}
-	slices.Sort(left)
-	return left, nil
-}
-
-// entryReads are asked at a time.
-const entryReads = 64
-
-// readMemos counts the memos of the listed lines that have one of some names.
-func (j *Job) readMemos(ctx context.Context, state standing, names map[ledger.Digest]int) (map[memoOfLine]int, error) {
-	listed, err := j.listBooked(ctx, j.Batch, state.BatchState)
-	if err != nil {
-		return nil, err
-	}
-	if j.chainWith(state.Unlisted, listed) != state.Paid {
-		return nil, errMoved
-	}
-	var mu sync.Mutex
-	memos := map[memoOfLine]int{}
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(entryReads)
-	for _, line := range listed {
-		if _, wanted := names[line.Name]; !wanted {
-			continue
-		}
-		reading.Go(func() error {
-			ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
-			defer cancel()
-			found, err := j.Cluster.Entry(ctx, line.Entry, client.Freshness{MinIndex: line.Entry + 1})
-			mu.Lock()
-			defer mu.Unlock()
-			memos[memoOfLine{line.Name, sha256.Sum256(found.Entry.Attachment)}]++
-			return err
-		})
-	}
-	return memos, reading.Wait()
 }

@@ -69,6 +69,38 @@ func TestOfLinesThatDifferOnlyInTheirMemosTheUnpaidOneIsSent(t *testing.T) {
 	}
 }
 
+func TestAnUnpaidLineDoesNotPassForAnEqualOneThatWasTakenOut(t *testing.T) {
+	t.Parallel()
+	const january, february = "2,3,6,,,,,January ", "2,3,6,,,,,February "
+	for _, begin := range []func(*world){
+		func(w *world) { w.want(w.job("rent", january+february), "1 refused") },
+		func(w *world) { w.interrupt(w.job("rent", january+february), 1) },
+		func(w *world) {
+			w.interrupt(w.job("rent", january+february), 1)
+			w.must(ledger.CloseBatch{Batch: "rent"})
+		},
+	} {
+		for _, edited := range []string{february, "2,3,6"} {
+			w := newWorld(t, newest)
+			w.must(pay(1, 2, 10))
+			begin(w)
+			w.must(pay(1, 2, 100))
+			w.want(w.job("rent", edited), ErrChanged.Error(), "line 2 would pass")
+			w.wantPaid(3, 6)
+			w.want(w.job("rent", february+january+"2,4,1"), "ok, 3 booked")
+			w.wantPaid(3, 12)
+		}
+	}
+}
+
+func TestAPaidLinesMemoMayChangeAsAnUnpaidLineIsTakenOut(t *testing.T) {
+	w := start(t)
+	w.want(w.job("may", "1,2,5,,,,,a 1,2,5,,,,,b 1,999,1"), "1 refused")
+	w.want(w.job("may", "1,2,5,,,,,a 1,2,5,,,,,c"), "ok, 2 booked")
+	w.interrupt(w.job("june", "1,3,6,,,,,a 1,3,6,,,,,b"), 1)
+	w.want(w.job("june", "1,3,6,,,,,a"), "ok, 1 booked")
+}
+
 func TestAFileThatSpellsOneBillInTwoWaysIsNotHalfSent(t *testing.T) {
 	w := start(t)
 	w.want(w.job("may", "1,2,5,000418 1,3,1 1,2,5,418,,2027-01-04"), "Lines 2 and 4", "leading zeros")
