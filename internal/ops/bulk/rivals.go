@@ -1,12 +1,15 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
+	"tally/client"
 	"tally/internal/base/wait"
 	"tally/ledger"
 )
@@ -34,6 +37,34 @@ func (j *Job) look(ctx context.Context) (standing, error) {
 		return state, j.takenOver()
 	}
 	return state, nil
+}
+
+// timeLag is how much earlier than it was logged an entry may be dated.
+const timeLag = time.Second
+
+// heedClose fails if the batch was closed while this job waited for its first barrier. The log's order cannot show that.
+// The close's id does, and exactly so if it was made on this host: a job that is started after a close is never stopped there.
+func (j *Job) heedClose(ctx context.Context, state standing) error {
+	if j.Started.IsZero() || state.Decided == 0 || state.Run != 0 || state.Open {
+		return nil
+	}
+	ctx, cancel := j.Cluster.WithPatience(ctx, j.Patience)
+	defer cancel()
+	found, err := j.Cluster.Entry(ctx, state.Decided, j.fresh)
+	if errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrDenied) { // It is old, or no close.
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read when the batch %s was closed: %w", j.Batch, err)
+	}
+	if !bytes.Equal(found.Entry.Command, ledger.CloseBatch{Batch: j.Batch}.Encode()) || found.Entry.ID.Time() <= j.Started.UnixMilli() {
+		return nil
+	}
+	// The closer's clock may be ahead of this one. Log time shows that, if the close is older than the job.
+	earliest := found.Verified.LogTime.Add(-time.Since(j.Started) - timeLag)
+	if proved, err := j.Cluster.AwaitResult(ctx, state.Decided); err == nil && proved.Stamp != nil && proved.Stamp.Time < earliest.UnixMilli() {
+		return nil
+	}
+	return j.takenOver()
 }
 
 func (j *Job) takenOver() error {

@@ -13,6 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // paced takes a second to send each command.
@@ -74,6 +75,47 @@ func TestAStopOrCorrectionWinsOverARunThatIsAboutToBegin(t *testing.T) {
 		w.want(through(&beside{w, 1, func() { decide(w) }}, w.job("may", "1,2,1 1,2,2")), "taken over")
 		w.wantPaid(2, 1)
 		w.want(w.job("may", "1,2,1 1,2,2"), "ok, 2 booked")
+	}
+}
+
+// dated gives every entry the times of one close. Log time is an hour ahead of the sender's clock.
+type dated struct {
+	*world
+	id, logged time.Time
+}
+
+func (d dated) Entry(ctx context.Context, index uint64, fresh client.Freshness) (client.Found, error) {
+	found, err := d.world.Entry(ctx, index, fresh)
+	found.Entry.ID, found.Verified.LogTime = verify.NewID(d.id.UnixMilli(), [10]byte{}), time.Now().Add(time.Hour)
+	return found, err
+}
+
+func (d dated) AwaitResult(context.Context, uint64) (found client.Found, _ error) {
+	found.Stamp = &verify.Stamp{Time: d.logged.Add(time.Hour).UnixMilli()}
+	return found, nil
+}
+
+func TestACloseStopsASenderThatWaitsForItsFirstBarrierAndNoLaterOne(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		id, logged time.Duration // after the sender's start
+		want       string
+	}{
+		{2 * time.Second, 2 * time.Second, "taken over"},
+		{time.Millisecond, -200 * time.Millisecond, "taken over"}, // Log time lags.
+		{0, 0, "ok, 2 booked"},                                    // A script sends it again at once.
+		{-time.Millisecond, 4 * time.Second, "ok, 2 booked"},      // The same while log time stands still.
+		{30 * time.Second, -2 * time.Second, "ok, 2 booked"},      // The closer's clock is ahead.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w, now := newWorld(t, newest), time.Now()
+			w.interrupt(w.job("may", "1,2,1 1,2,2"), 1)
+			j := through(dated{w, now.Add(c.id), now.Add(c.logged)}, w.job("may", "1,2,1 1,2,2"))
+			j.Started = now
+			w.must(ledger.CloseBatch{Batch: "may"})
+			time.Sleep(4 * time.Second)
+			w.want(j, c.want)
+		})
 	}
 }
 

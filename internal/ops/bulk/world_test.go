@@ -221,6 +221,11 @@ func (w *world) Entry(_ context.Context, index uint64, _ client.Freshness) (foun
 	return found, nil
 }
 
+// AwaitResult proves no time, since the world keeps none for its entries.
+func (w *world) AwaitResult(ctx context.Context, index uint64) (client.Found, error) {
+	return w.Entry(ctx, index, client.Freshness{})
+}
+
 func (w *world) Balance(_ context.Context, account uint64, _ client.Freshness) (b client.Balance, _ error) {
 	if b.Owner = user; !w.opened[account] {
 		return b, client.ErrNotFound

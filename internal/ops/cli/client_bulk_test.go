@@ -267,3 +267,14 @@ func TestAFileOfLegsMustEndItsLastLineOrHaveATotal(t *testing.T) {
 		t.Errorf("two cycles paid %s", got)
 	}
 }
+
+func TestABatchThatWasJustClosedIsSentAgain(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	send := []string{"bulk", s.write("pay.csv", "from,to,amount\n1,2,5\n"), "--batch", "may"}
+	for range 5 {
+		s.want(4, "the ledger refused 1", send...)
+		s.MustRun("batch", "close", "may")
+	}
+	s.MustRun("open", "2")
+	s.want(0, "1 booked", send...)
+}
