@@ -71,6 +71,15 @@ func (j *Job) takenOver() error {
 	return fmt.Errorf("the batch %s %w, and %s. If this file is the right one, run the same command again", j.Batch, ErrTakenOver, j.nothingSent())
 }
 
+// decide makes a run of no lines for a file that is wholly paid, since an earlier sender of a longer one may be about to begin.
+// A batch from before version 5 is left alone: its last run's counts are all that shows how it was paid.
+func (j *Job) decide(ctx context.Context, state standing) error {
+	if state.Decided == 0 || state.Decided >= j.asked {
+		return nil
+	}
+	return j.begin(ctx, ledger.BeginRun{Batch: j.Batch, Run: rand.Uint64() | 1, Paid: state.Paid, File: j.digest, Asked: j.asked}) //nolint:gosec // no secret
+}
+
 // halt ends a run of another file at once. That may be paying lines which this file corrects. It gives nil if the state still holds.
 func (j *Job) halt(ctx context.Context, state standing) error {
 	if state.marked {

@@ -78,6 +78,15 @@ func TestAStopOrCorrectionWinsOverARunThatIsAboutToBegin(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsWhollyPaidStopsAnEarlierSenderOfALongerOne(t *testing.T) {
+	w := start(t)
+	w.want(w.job("may", "1,2,1"), "ok, 1 booked")
+	later := func() { w.want(w.job("may", "1,2,1"), ErrSentBefore.Error()) }
+	w.want(through(&beside{w, 1, later}, w.job("may", "1,2,1 1,3,50")), "taken over")
+	w.wantPaid(3, 0)
+	w.want(w.job("may", "1,2,1 1,3,50"), "ok, 2 booked")
+}
+
 // dated gives every entry the times of one close. Log time is an hour ahead of the sender's clock.
 type dated struct {
 	*world
