@@ -11,6 +11,7 @@ import (
 
 	"tally/client"
 	"tally/internal/testing/knownbugs"
+	"tally/ledger"
 )
 
 // blank answers every query with zeros, as two voters that give the same false answer might.
@@ -56,4 +57,30 @@ func TestARunOutlastsNotesThatAreForgottenWhileItCompares(t *testing.T) {
 			knownbugs.Show(t, "it stops after %d lines: %v", s.Booked, err)
 		}
 	})
+}
+
+func TestAnyLaterWordStopsASenderThatWaitsForItsFirstBarrier(t *testing.T) {
+	for word, say := range map[string]func(*world){
+		"a corrected file":          func(w *world) { w.want(w.job("may", "1,2,1"), "ok, 1 booked") },
+		"a close from a slow clock": func(w *world) { w.must(ledger.CloseBatch{Batch: "may"}) },
+	} {
+		w, now := newWorld(t, newest), time.Now()
+		w.interrupt(w.job("may", "1,2,1 1,3,50"), 1)
+		j := through(dated{w, now.Add(-time.Second), now.Add(time.Second)}, w.job("may", "1,2,1 1,3,50"))
+		j.Started = now
+		say(w)
+		if _, err := j.Run(t.Context()); len(w.paid[3]) > 0 {
+			knownbugs.Show(t, "after %s the earlier sender pays, and ends with %v", word, err)
+		}
+	}
+}
+
+func TestAnUnpaidLineDoesNotPassForAPaidOneAmidOtherEdits(t *testing.T) {
+	w := newWorld(t, newest)
+	w.must(pay(1, 2, 10))
+	w.want(w.job("rent", "2,3,6,,,,,January 2,3,6,,,,,February"), "1 refused")
+	w.must(pay(1, 2, 100))
+	if _, err := w.job("rent", "2,3,6,,,,,February 2,4,1").Run(t.Context()); err == nil && len(w.paid[3]) < 2 {
+		knownbugs.Show(t, "the batch is finished, and February is not paid")
+	}
 }
