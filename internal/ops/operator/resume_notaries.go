@@ -31,7 +31,7 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	if len(lacking) == 0 {
 		return nil
 	}
-	if cluster.countVoters(Node.signs) >= verify.Seats-1 {
+	if r.goesOn(cluster) {
 		return errors.New("the log is going on, so nothing was changed; replace a notary with: tally notary replace SEAT --with ADDRESS")
 	}
 	for _, voter := range cluster.Voters {
@@ -59,8 +59,12 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
 }
 
-// signs is false as soon as a voter's notary is silent, which its state shows only later.
-func (n Node) signs() bool { return n.State == Voting && n.notary().GetProblem() == "" }
+// goesOn reports that two voters sign. A voter's state shows only later that its notary is silent, or is a new one that lacks its record.
+func (r *resumption) goesOn(cluster Cluster) bool {
+	return cluster.countVoters(func(n Node) bool {
+		return n.State == Voting && n.notary().GetProblem() == "" && (r.Notaries[n.Seat] == "" || n.notary().GetVouches())
+	}) >= verify.Seats-1
+}
 
 // checkBeforeNewNotaries calls the roll before anything is changed, since the old notaries' return ends the outage only until then.
 func (r *resumption) checkBeforeNewNotaries(ctx context.Context, cluster Cluster, lacking map[string]string) error {
