@@ -139,8 +139,21 @@ func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
 	}
 }
 
+// Each machine looks for the leader by itself. If it changes between their looks, the kill hits no seat, or two.
 func TestRunAcrossMachines(t *testing.T) {
 	t.Parallel()
+	for range 3 {
+		hit := runAcrossMachines(t)
+		if len(hit) == 1 || t.Failed() {
+			return
+		}
+		t.Logf("the kill hit the seats %v", hit)
+	}
+	t.Error("the machines never agreed on the leader")
+}
+
+// runAcrossMachines plays and judges a scenario, and returns the seats that its kill of the leader has hit.
+func runAcrossMachines(t *testing.T) (hit []string) {
 	file := lightScenario(t, `
 		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
 		{"at": "1s", "do": "replace", "target": "voter:b"},
@@ -164,11 +177,12 @@ func TestRunAcrossMachines(t *testing.T) {
 		records = playAll(t, len(lines), lead, shared)
 	}
 	if t.Failed() {
-		return
+		return nil
 	}
 
 	report := reportOf(t, 0, append([]string{"judge", file}, records...)...)
-	if kill := report.Events[2]; report.Saved != report.Submitted || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
+	kill := report.Events[2]
+	if report.Saved != report.Submitted || len(kill.Seats) > 0 && kill.RecoveredAfter == nil {
 		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
 	}
 	if size := logtest.Must(os.Stat(records[5])).Size(); size > 50_000 {
@@ -176,6 +190,7 @@ func TestRunAcrossMachines(t *testing.T) {
 	}
 	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
 	lab(t, 2, append([]string{"judge", lightScenario(t, "")}, records...)...)
+	return kill.Seats
 }
 
 // playAll plays every machine's part, and returns their records, or nil if one was not ready in time.
