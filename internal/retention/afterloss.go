@@ -26,3 +26,19 @@ func (k *Keeper) saveAfterLoss(a *archive.Archive, from, limit uint64) error {
 	k.passesLoss = err == nil
 	return err
 }
+
+// rewindPastLoss looks at the first group of this node's log, since a check stays with an earlier loss, and has what is missing saved again.
+// It goes back only to where saving can go on, or new packs would wait too. A later check tries again after any failure.
+func (k *Keeper) rewindPastLoss() {
+	a, start, end := k.current, packEnd(k.log.First()), packStart(k.archived.Load())
+	if k.options.Thin || start >= end {
+		return
+	}
+	gone, lacks := errors.AsType[archive.VanishedError](a.CheckListed(k.ctx, start, end))
+	if !lacks || a.Identify(k.ctx) != nil { // Or this may fill a bare mount point.
+		return
+	}
+	if gone.First > start || a.SaveAfterLoss(k.ctx, archiveSource{Store: k.log, keeper: k, dated: true}, start) == nil {
+		k.rewind(gone.First)
+	}
+}

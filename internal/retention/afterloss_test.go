@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,6 +42,14 @@ func (f *flaky) goBackTo(t *testing.T, packs uint64) map[string][]byte {
 		testkit.Must(t, os.Remove(seal))
 	}
 	return lost
+}
+
+func (f *flaky) losePacks(t *testing.T, packs ...uint64) {
+	for _, name := range f.objects("packs/*/*") {
+		if slices.Contains(packs, packOf(name)) {
+			testkit.Must(t, os.Remove(name))
+		}
+	}
 }
 
 func packOf(name string) (n uint64) {
@@ -169,6 +178,40 @@ func TestALostEndThatIsGivenUpAfterLaterPacksWereSavedIsKnownToBeOld(t *testing.
 		testkit.Must(t, errors.Join(s.options.Archive.GiveUp(t.Context(), 0, 2*pack), retainAWhile(s)))
 		if from, proved, err := s.options.Archive.IDsFrom(t.Context(), h.anchor(5*pack), h.Tail.Time-h.Genesis.HorizonMS); err != nil || !proved || from < 2*pack {
 			t.Fatalf("the ids start at %d, proved: %v: %v", from, proved, err)
+		}
+	})
+}
+
+func TestARunningNodeSavesItsPartOfALossThatBeginsBeforeItsLog(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	for name, lost := range map[string][]uint64{"the end": {1, 2, 3, 4}, "the middle": {0, 1, 2, 3}, "two runs": {0, 3}, "all but its first": {1, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				objects, s := h.archived(t)
+				s.SetFloor(2 * pack)
+				testkit.Must(t, retainAll(s))
+				objects.losePacks(t, lost...)
+				wantSavingButNoPruning(t, s, alarmArchiveIncomplete)
+			})
+		})
+	}
+}
+
+func TestARunningNodeThatCannotSaveItsPartOfALossKeepsItsPlace(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, s := h.archived(t)
+		s.SetFloor(2 * pack)
+		testkit.Must(t, retainAll(s))
+		loseRoots(t, s)
+		s = h.restarted(t, s, objects)
+		testkit.Must(t, retainAll(s))
+		objects.losePacks(t, 0, 1, 2, 3)
+		if err := retainAWhile(s); !errors.Is(err, archive.ErrMissing) || s.Archived() != 5*pack {
+			t.Fatalf("it would save on from %d: %v", s.Archived(), err)
 		}
 	})
 }

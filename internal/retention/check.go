@@ -128,9 +128,13 @@ func (k *Keeper) check(index uint64) error {
 // noteVanished has what a check has missed saved again, if this node still holds it.
 func (k *Keeper) noteVanished(err error) error {
 	if gone, ok := errors.AsType[archive.VanishedError](err); ok {
+		isNew := k.vanished == nil || *k.vanished != gone
 		k.vanished = &gone
 		if gone.First >= k.log.First() {
 			k.rewind(gone.First)
+		} else if isNew || time.Since(k.pastLossAt) >= listInterval {
+			k.pastLossAt = time.Now()
+			k.rewindPastLoss()
 		}
 	}
 	return err

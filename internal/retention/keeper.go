@@ -59,6 +59,7 @@ type Keeper struct {
 	newsAt     time.Time
 	nextCheck  uint64 // an index in the group whose turn it is
 	vanished   *archive.VanishedError
+	pastLossAt time.Time // of the last rewindPastLoss
 	doubts     doubts
 	gaps       []archive.Gap
 	round      round
