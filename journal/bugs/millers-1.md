@@ -6,7 +6,7 @@
 
 **Cause.** `found` refuses a used name, but asked only the operator's folder, which has no record of enrolled names. The successor inherits the log's rows under that name.
 
-**Fix.** A fence file has the names that its log lists as holders, and `found` refuses those too. A name whose row is only in entries that no survivor holds is not inherited. One whose row is only among the carried votes is not seen.
+**Fix.** A fence file has the names that its log lists as holders, and `found` refuses those too. That missed the rows that are inherited from the archive or from carried votes, which [coiners-2](coiners-2.md) fixed.
 
 **Tests.** `TestANewVoterTakesNoNameThatHasJoinedByAToken` fails without the fix and passes with it. The tester's script passes in all three cases.
 

@@ -20,6 +20,7 @@ type estate struct {
 	peers  []string     // that the voters copy that log from
 	rules  uint64       // the newest that a survivor or the archive has in force
 	givers []string     // the survivors whose stretches go on from it
+	listed []string     // the names whose rows the entries after the source's log write, or try to
 	// A thin source lends only its snapshot, so the rest of its stretch is carried too.
 	thinSource    *held
 	afterSnapshot []taken
@@ -139,6 +140,13 @@ func compareTails(a, b verify.Tail) int {
 func (e *estate) push(entry verify.Entry) {
 	if entry.Kind.FromClient() {
 		e.noteID(entry.ID, e.frontier.Size())
+	} else if entry.Kind == verify.KindFacts { // A vote has no result yet, so a refused entry counts too.
+		amendment, _ := verify.ParseAmendment(entry.Command)
+		for _, c := range amendment.Changes {
+			if c.Type == verify.FactHolder {
+				e.listed = append(e.listed, c.Key)
+			}
+		}
 	}
 	e.frontier.Push(entry.Leaf())
 }

@@ -78,13 +78,13 @@ func (w *folder) used(name string) bool {
 	return ever || slices.ContainsFunc(w.request.Survivors, func(s Survivor) bool { return slices.Contains(s.Holders, name) })
 }
 
-func (w *folder) checkNames(source string) error {
+func (w *folder) checkNames(source string, inherited []string) error {
 	if err := w.request.Notaries.Check(w.request.Voters); err != nil {
 		return err
 	}
 	for _, v := range w.request.Voters {
 		for _, holder := range w.request.Notaries.Holders(v) {
-			if w.used(holder.Name) && !slices.Contains(w.record.Voters, v) {
+			if (w.used(holder.Name) || slices.Contains(inherited, holder.Name)) && !slices.Contains(w.record.Voters, v) {
 				return fmt.Errorf("the name %s has been used; a new voter needs a new one", holder.Name)
 			}
 		}

@@ -22,3 +22,21 @@ func TestANewVoterTakesNoNameThatHasJoinedByAToken(t *testing.T) {
 	d.MustFail(1, append(d.found(lyon, newE), "--dry-run"), "the name lyon has been used")
 	d.MustRun(append(d.found(d.PlanVoter("d"), newE), "--dry-run")...)
 }
+
+func TestANewVoterTakesNoNameThatOnlyTheArchiveLists(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	survivor := d.Learners[0]
+	d.awaitLoggedPlace(survivor, place)
+	survivor.Stop()
+	lyon := d.JoinNode("lyon", pki.Learner)
+	d.sealAPack(place)
+	for _, n := range d.Voters {
+		n.Kill()
+	}
+	d.fence(survivor)
+	newE, newF := d.PlanVoter("e"), d.PlanVoter("f")
+	d.MustFail(1, append(d.found(lyon, newE, newF), "--dry-run"), "the name lyon has been used")
+	d.MustRun(append(d.found(d.PlanVoter("d"), newE, newF), "--dry-run")...)
+}
