@@ -21,8 +21,8 @@ Fixed. The fault was the tests'.
 
 - **How it showed.** In one run of the lane `TestRunAcrossMachines` saved every command and passed the judge, but its kill of the leader had hit no seat.
 - **Cause.** Inferred from the code, since the run's files were gone. The lab's machines cannot confer, so each looks for the leader by itself, and kills only its own nodes. If the leader or its seat's holder changes between their looks, none is killed, or two are.
-- **Mend.** The test then plays the scenario afresh, three times at most. Every play must still pass the judge and save every command, and one must hit exactly one seat and recover.
-  That is weaker in one respect: a lab whose machines disagree only now and then would mostly pass.
+- **Mend.** A play whose kill misses fails as before, unless the run's own samples show a new term at that time. Only then is the scenario played afresh, three times at most.
+  Every play must still pass the judge and save every command, and one must hit exactly one seat and recover. A first version played again after any miss, which was weaker.
 - **Left as it is.** The lab passes a run in which such a kill hit nobody. Its report shows no seat for the event.
 
 ## What was repeated

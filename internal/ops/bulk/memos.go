@@ -83,7 +83,8 @@ func (j *Job) checkPaidMemos(ctx context.Context, state standing, left []uint32)
 	}
 	missing, err := j.readMemos(ctx, state, names)
 	if errors.Is(err, client.ErrPruned) {
-		return nil
+		return fmt.Errorf("%s %w, and %s. It has fewer lines than before, and the entries that show whether those were paid are not in reach. "+
+			"Run it again when the archive is back, or put those lines back", j.File.Name, ErrAlike, j.nothingSent())
 	} else if err != nil {
 		return fmt.Errorf("read the memos of the paid lines: %w", err)
 	}

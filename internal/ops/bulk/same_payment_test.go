@@ -1,9 +1,11 @@
 package bulk
 
 import (
+	"context"
 	"testing"
 	"time"
 
+	"tally/client"
 	"tally/ledger"
 )
 
@@ -106,4 +108,20 @@ func TestAFileThatSpellsOneBillInTwoWaysIsNotHalfSent(t *testing.T) {
 	w.want(w.job("may", "1,2,5,000418 1,3,1 1,2,5,418,,2027-01-04"), "Lines 2 and 4", "leading zeros")
 	w.wantPaid(2, 0)
 	w.want(w.job("may", "1,2,5,000418 1,2,6,418"), "ok, 2 booked")
+}
+
+// archiveless has no entries to give.
+type archiveless struct{ *world }
+
+func (archiveless) Entry(context.Context, uint64, client.Freshness) (client.Found, error) {
+	return client.Found{}, client.ErrPruned
+}
+
+func TestAShorterFileWaitsForTheEntriesThatShowWhatIsPaid(t *testing.T) {
+	w := newWorld(t, newest)
+	w.must(pay(1, 2, 10))
+	w.want(w.job("rent", "2,3,6,,,,,January 2,3,6,,,,,February"), "1 refused")
+	w.want(through(archiveless{w}, w.job("rent", "2,3,6,,,,,February")), "when the archive is back", "nothing was sent")
+	w.want(w.job("rent", "2,3,6,,,,,February"), "paid and taken out")
+	w.want(through(archiveless{w}, w.job("rent", "2,3,6,,,,,January 2,3,1")), "ok, 2 booked")
 }
