@@ -128,6 +128,16 @@ func TestACloseStopsASenderThatWaitsForItsFirstBarrierAndNoLaterOne(t *testing.T
 	}
 }
 
+func TestAFileThatIsWhollyPaidLeavesACloseForAStalledSenderToFind(t *testing.T) {
+	w, now := newWorld(t, newest), time.Now()
+	w.interrupt(w.job("may", "1,2,1 1,2,2"), 1)
+	stalled := through(dated{w, now.Add(time.Hour), now.Add(time.Hour)}, w.job("may", "1,2,1 1,2,2"))
+	stalled.Started = now
+	w.must(ledger.CloseBatch{Batch: "may"})
+	w.want(w.job("may", "1,2,1"), ErrSentBefore.Error())
+	w.want(stalled, "taken over")
+}
+
 func TestARefusedFileLeavesAnInterruptedBatchOpen(t *testing.T) {
 	amongRivals(t, func(w *world, _ func(string)) {
 		w.interrupt(w.job("may", "1,3,5 "+long), 9)
