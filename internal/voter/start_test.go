@@ -2,8 +2,11 @@ package voter
 
 import (
 	"errors"
+	"math"
 	"testing"
 
+	"tally/internal/consensus"
+	"tally/internal/consensus/position"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -23,4 +26,21 @@ func TestNoCoreStartsOnTheIDsOfALogThatHasMovedToASnapshot(t *testing.T) {
 	}
 	testkit.Must(t, s.store.AddIDs(nil, true))
 	testkit.Must(t, s.storedIDs(0, ignore))
+}
+
+func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
+	log := logtest.New("jump")
+	vote := consensus.Recorder{At: position.Position{Slot: 1}, Step: 4, Vote: consensus.Proposal{Priority: math.MaxUint64, Value: consensus.Value{Now: logtest.Start}}}
+	v := voterBeforeItsCore(t, log, []consensus.Record{vote, consensus.Stamp{Cluster: log.Genesis.ID()}})
+	logtest.Must(v.cfg.Replica.Accept(idleBlock(log, 0, 0), nil))
+	testkit.Must(t, v.keepOrigin())
+
+	tree := logtest.Must(verify.NewFrontier(8, make([]verify.Hash, 1)))
+	testkit.Must(t, v.cfg.Replica.Store().Install(store.Anchor{Entries: tree, Results: tree}, nil))
+	origin := logtest.Must(v.presentOrigin())
+	for slot, forgotten := range map[verify.Slot]bool{1: false, 2: true} {
+		if origin.Forgot(idleBlock(log, slot, 0).Certificate, v.keys.public()) != forgotten {
+			t.Errorf("its signature of slot %d counts as forgotten: %v", slot, !forgotten)
+		}
+	}
 }
