@@ -20,7 +20,7 @@ A model repeated each on two to four cores that the other loops and the compiler
 | `TestRealPacketsAreMendedAndAnOutageIsTold` | The product's: [ci-2](bugs/ci-2.md) | 3,200, with 20 copies on two cores. Before the fix 7 of about 3,100 failed there |
 | `TestFilesOfTheLastReleaseAreNotPaidAgain` | The test's: [ci-3](bugs/ci-3.md) | 51 in 20 minutes, and 10 on nearly idle cores. With a file of 100 lines it fails, since its fault comes too late |
 | `TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds` | Its message, "cannot read its copy", came from a check that the refused code had and e0dc65d7 lacks. Why that read failed was not traced | 125 in 20 minutes |
-| `TestEveryStorageCallFailsInTurn`, under load lastingly on one voter | **Not found** | 10 in 20 minutes |
+| `TestEveryStorageCallFailsInTurn`, under load lastingly on one voter | **Not found** then. It may be [ci-7](bugs/ci-7.md) | 10 in 20 minutes |
 | The lab under the race detector | **Not found.** Its report was not at hand | 6 |
 | The checker's seeds 213, 38525034146 and 106241140806 (inventory-16) | Likely starvation. They now pass under the present limits, with the checker stalled for 9 to 16 s | 1 each. The first upgraded from 9981875a |
 | `examples/settlement` (inventory-21) | **Not found** | 55 in 10 minutes |
@@ -48,3 +48,6 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | 40ff5f44 to 6339b496, the lane of tests alone, five times, at a load of 150 to 370 | One passed | [ci-5](bugs/ci-5.md), [last-alarm-1](bugs/last-alarm-1.md) and four tests of [ci-6](bugs/ci-6.md) |
 | aab48303, the lanes of races, open bugs and disk faults, at a load of about 300 | Failed | The last test of ci-6 |
 | 250cf4db, at a load of up to 340, and stopped before its checker | Failed | That test again, which was not yet mended. Under the race detector `TestDeafStreamsHoldUpNoReceipt` got a refusal from a voter that could not order commands, while the voters raised alarms that they did not hear each other. Starvation is the likely cause, and not a proved one. **Nothing was changed for it** |
+| 755a68b5 | Passed in 1,458 s. It then failed in 1,473 s, and was refused | [ci-7](bugs/ci-7.md) |
+| 755a68b5, the lane of tests alone, on 20 shared cores at a load of over 600 | Failed, and was stopped | One test met a stray `go.work` ([ci-8](bugs/ci-8.md)). Eight others ran out of time or failed, likely from starvation, which was not proved |
+| ca06da9d | Passed in 1,583 s, at a load of up to 470 | [ci-8](bugs/ci-8.md) and [ci-9](bugs/ci-9.md) have what was repeated beside it |

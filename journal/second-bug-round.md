@@ -90,6 +90,34 @@ No new tester has tried the mend of proofers-1. The fork of doubters-1 had only 
 Never tested: real snapshots of a running machine's memory, hundreds of learners or the full load under faults on this round's code, NFS and Podman.
 One lead was not followed: on saturated cores, all three voters' calls to their notaries timed out for three minutes, perhaps through the recorder's own proxy.
 
+## Testers of 755a68b5, and of the fixes after it
+
+| tester | part | finds | the worst |
+|---|---|---|---|
+| quorists | The core, and a record against the promises | 2 | A false veto stopped the log after a reboot of all three voters (quorists-1) |
+| brokers | Clients, files and receipts | 5 | `--repeats` let a post pay a bill twice (brokers-1) |
+| millers | The operator's tools, and upgrades | 4 | A successor never started (millers-3) |
+| glaziers | The fixes of ci-7, brokers-1, quorists-1, porters-9 and chamberlains-2, and the change for sim-5 | 4 | A post could still pay twice (glaziers-2). One was a regression |
+| coiners | The fixes of castellans-4, millers-1 and millers-2 | 3 | A successor still took a used name (coiners-2) |
+| wheelers | The fix of quorists-2, and then of its own first find | 2 | **A fork,** whose code e0dc65d7 has too (wheelers-1). Its fix brought a stop (wheelers-2) |
+| weavers | The fixes of brokers-2 to 5, millers-3, glaziers' finds and hasty-resume-1 | 4 | A stalled sender paid after a close (weavers-2). That and weavers-3 were regressions |
+
+CI found [ci-7](bugs/ci-7.md), and the checker [hasty-resume-1](bugs/hasty-resume-1.md). The testers of those two fixes could not show that they met the races.
+
+The record of quorists had nine runs, with about 850 faults, 254,000 receipts and 422,000 reads, and no fork, loss or wrong answer. Its judge caught all 35 spoiled copies. Five runs passed.
+Of the others, one stalled on overloaded cores, one had a misleading line in a log, one changed a notary in a way that is no longer supported, and one raised `archive_damaged` for a false read. A tenth was stopped at sheriffs-2.
+It covered P1 to P7. It did not cover P8, successors, memory snapshots, wrong clocks, lying relays, stolen keys, lost packs, upgrades or rotations.
+
+These leads were seen once or only read, and nobody followed them:
+
+- `tally successor fence` with a wrong `--data` says that the signing keys are erased, and the true ones remain.
+- `tally audit` calls an archive sound whose label is missing.
+- A voter that had installed a snapshot logged that an honest peer "sent something false".
+- A learner that had caught up on a nearly full disk still had its alarms about that, until a restart or for some time.
+- A post's own reference is not compared with other leading zeros, and a later sender whose file is refused stops no earlier one that has yet to begin.
+- While an earlier loss in the archive stands, a node does not look for another beyond the first 4,096 packs of its log.
+- The entries of [millers-3](bugs/millers-3.md), [quorists-2](bugs/quorists-2.md), [glaziers-2](bugs/glaziers-1.md) and [wheelers-2](bugs/wheelers-2.md) each name a narrower case.
+
 ## The scripts of the known bugs
 
 All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now waives nothing, so their loaders ran as copies that give the waiver which the refusal names.
@@ -104,7 +132,9 @@ All 88 ran together at cabdaf9e, and 78 were right. `tally bulk --again` now wai
 
 At 4a710194, 81 were right and none showed its bug. world-report85 ran as a copy that gives the new flag. forks-5, forks-12, inventory-45 and tellers-8 lacked their changed steps, world-report88 and 94 an S3 server, and world-2 systemd.
 
-They were not run again after that.
+At 47018478 all 88 were right, and 37 variants. At 48f2daec the 87 but for strain-5 ran again, and were right. Most ran once, on a busy host, and with no control.
+The loaders gave the waiver that a refusal names, and these ran as copies: forks-5, whose payer has used her key and pays at the leader; forks-12 as `both`; inventory-45 and tellers-8 with `--repeats`; strain-5 with a longer load; and world-report85 and 88 with their new settings.
+tellers-9 passes only since its command is gone. answers-2, forks-8, forks-13 and inventory-30 pass, and remain known issues with narrower triggers.
 
 ## The last checks
 
