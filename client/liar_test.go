@@ -185,24 +185,24 @@ func startLiar(t *testing.T, c *testcluster.Cluster, trust *client.Trust) (*liar
 func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
-	admin := c.Client("admin", c.Voters[0])
-	logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 1, Issuing: true}, "")))
-	logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Open{Account: 2}, "")))
-	paid := logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 5}, "memo")))
+	ctx, admin := c.Context(), c.Client("admin", c.Voters[0])
+	logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 1, Issuing: true}, "")))
+	logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Open{Account: 2}, "")))
+	paid := logtest.Must(admin.Submit(ctx, client.LedgerCommand(ledger.Transfer{From: 1, To: 2, Amount: 5}, "memo")))
 	c.Await(func() error {
-		_, err := admin.ProveResult(c.Context(), paid.Index)
+		_, err := admin.ProveResult(ctx, paid.Index)
 		return err
 	})
 	l, r := startLiar(t, c, admin.Trust())
 
 	var fresh client.Freshness
 	for name, read := range map[string]func() (any, error){
-		"certificate": func() (any, error) { return r.Certificate(c.Context(), fresh) },
-		"entry":       func() (any, error) { return r.Entry(c.Context(), paid.Index, fresh) },
-		"lookup":      func() (any, error) { return r.Lookup(c.Context(), paid.ID, fresh) },
-		"inclusion":   func() (any, error) { return r.ProveInclusion(c.Context(), paid.Index, fresh) },
-		"consistency": func() (any, error) { return r.ProveConsistency(c.Context(), 3, fresh) },
-		"result":      func() (any, error) { return r.ProveResult(c.Context(), paid.Index) },
+		"certificate": func() (any, error) { return r.Certificate(ctx, fresh) },
+		"entry":       func() (any, error) { return r.Entry(ctx, paid.Index, fresh) },
+		"lookup":      func() (any, error) { return r.Lookup(ctx, paid.ID, fresh) },
+		"inclusion":   func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) },
+		"consistency": func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) },
+		"result":      func() (any, error) { return r.ProveResult(ctx, paid.Index) },
 	} {
 		l.aim(-1)
 		truth, refused := logtest.Must(read()), 0

@@ -112,9 +112,9 @@ func onlyAttested(m proto.Message, index uint64) bool {
 // No voter is in reach, so each answer stands or falls by its own proofs. They are of a state that no state hash has passed yet.
 func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 	b := startBank(t)
-	day := time.Now()
+	ctx, day := b.Context(), time.Now()
 	b.book(b.alice, ledger.Mandate{Account: 11, Name: "bob", Limit: 7}, "")
-	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 11, barrier)) // so that some rows are older than the state hash
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(ctx, 11, barrier)) // so that some rows are older than the state hash
 	l := new(liar).serve(t, b.Cluster, "liar")
 	r := readerWith(b, "admin", noVoters, l.address)
 
@@ -122,19 +122,19 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 	var order ledger.Reference
 	balance := func(account uint64) func() (any, error) {
 		return func() (any, error) {
-			got, err := r.Balance(b.Context(), account, booked.Fresh())
+			got, err := r.Balance(ctx, account, booked.Fresh())
 			return fmt.Sprint(got.Account, got.Verified.Index, got.Verified.Root, got.Proved), err
 		}
 	}
 	hold := func(reference func() string) func() (any, error) {
 		return func() (any, error) {
-			got, at, err := r.Hold(b.Context(), ledger.HoldID{Reference: reference(), Placer: "alice"}, booked.Fresh())
+			got, at, err := r.Hold(ctx, ledger.HoldID{Reference: reference(), Placer: "alice"}, booked.Fresh())
 			return fmt.Sprint(got, at.Index), err
 		}
 	}
 	mandate := func(name string) func() (any, error) {
 		return func() (any, error) {
-			got, at, err := r.Mandate(b.Context(), 11, name, booked.Fresh())
+			got, at, err := r.Mandate(ctx, 11, name, booked.Fresh())
 			return fmt.Sprint(got, at.Index), err
 		}
 	}
@@ -145,14 +145,14 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		"a changed balance": balance(10), "an older balance": balance(11), "no account": balance(15),
 		"a hold": hold(func() string { return order.Text }), "no hold": hold(func() string { return "never" }),
 		"a mandate": mandate("bob"), "no mandate": mandate("carol"),
-		"entry":     func() (any, error) { return entry(r.Entry(b.Context(), booked.Index, booked.Fresh())) },
-		"reference": func() (any, error) { return entry(r.FindReference(b.Context(), "alice", order, booked.Fresh())) },
+		"entry":     func() (any, error) { return entry(r.Entry(ctx, booked.Index, booked.Fresh())) },
+		"reference": func() (any, error) { return entry(r.FindReference(ctx, "alice", order, booked.Fresh())) },
 		"lookup": func() (any, error) {
-			found, err := r.Lookup(b.Context(), booked.ID, booked.Fresh())
+			found, err := r.Lookup(ctx, booked.ID, booked.Fresh())
 			return fmt.Sprintf("%d %v %x %v %t", found.Index, found.Leaf, found.Result, found.Stamp, found.Confirmed), err
 		},
 		"history": func() (any, error) {
-			page, err := r.History(b.Context(), client.HistoryQuery{Account: 10, Limit: 2, Memos: true}, booked.Fresh())
+			page, err := r.History(ctx, client.HistoryQuery{Account: 10, Limit: 2, Memos: true}, booked.Fresh())
 			shown := fmt.Sprint(page.Account, page.Verified.Index)
 			for _, m := range page.Movements[:min(1, len(page.Movements))] { // A node may cut a page short.
 				shown += fmt.Sprint(m.Index, m.Entry, string(m.Result), m.Step, m.Hidden, m.Time, m.Balance, m.Held, m.Proved)
@@ -166,7 +166,7 @@ func TestNoNearMissOfAnAttestedAnswerIsBelieved(t *testing.T) {
 		var absent error
 		for captured.Load() == nil {
 			order = ledger.Reference{Text: client.NewID().String(), Date: day}
-			booked = logtest.Must(b.alice.Book(b.Context(), ledger.Referenced{Reference: order, Command: ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Hour}}, "memo"))
+			booked = logtest.Must(b.alice.Book(ctx, ledger.Referenced{Reference: order, Command: ledger.Hold{From: 10, To: 20, Amount: 1, Timeout: time.Hour}}, "memo"))
 			index := booked.Index
 			l.lie(func(m proto.Message) {
 				if onlyAttested(m, index) {

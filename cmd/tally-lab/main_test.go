@@ -139,19 +139,8 @@ func TestBuildThatSkipsItsSyncsFailsAPowerCut(t *testing.T) {
 	}
 }
 
-// Each machine looks for the leader by itself. If that changes between their looks, there is no one leader for the kill to hit.
 func TestRunAcrossMachines(t *testing.T) {
 	t.Parallel()
-	for range 3 {
-		if leaderMoved := runAcrossMachines(t); !leaderMoved || t.Failed() {
-			return
-		}
-	}
-	t.Error("the leader never stayed while the machines looked for it")
-}
-
-// runAcrossMachines plays and judges a scenario. Its kill may miss the one leader only if the run's own samples show a new term just then.
-func runAcrossMachines(t *testing.T) (leaderMoved bool) {
 	file := lightScenario(t, `
 		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
 		{"at": "1s", "do": "replace", "target": "voter:b"},
@@ -175,24 +164,18 @@ func runAcrossMachines(t *testing.T) (leaderMoved bool) {
 		records = playAll(t, len(lines), lead, shared)
 	}
 	if t.Failed() {
-		return false
+		return
 	}
 
 	report := reportOf(t, 0, append([]string{"judge", file}, records...)...)
-	kill := report.Events[2]
-	const killedAt = 3 // A later sample may show the kill's own work.
-	leaderMoved = len(kill.Seats) != 1 && slices.ContainsFunc(report.Leaders, func(l run.Leader) bool {
-		return l.At == killedAt || l.At > killedAt && len(kill.Seats) == 0
-	})
-	if report.Saved != report.Submitted || len(kill.Seats) != 1 && !leaderMoved || len(kill.Seats) > 0 && kill.RecoveredAfter == nil {
-		t.Errorf("saved %d of %d; the kill was %+v, and the leaders %v", report.Saved, report.Submitted, kill, report.Leaders)
+	if kill := report.Events[2]; report.Saved != report.Submitted || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
+		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
 	}
 	if size := logtest.Must(os.Stat(records[5])).Size(); size > 50_000 {
 		t.Errorf("a learner's record has %d bytes", size)
 	}
 	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
 	lab(t, 2, append([]string{"judge", lightScenario(t, "")}, records...)...)
-	return leaderMoved
 }
 
 // playAll plays every machine's part, and returns their records, or nil if one was not ready in time.

@@ -96,8 +96,6 @@ func (r *recorder) work(ctx, stop context.Context, c *client.Client, random *ran
 }
 
 func perform(ctx context.Context, c *client.Client, m move) (seen, error) {
-	ctx, cancel := context.WithTimeout(ctx, testcluster.Patience)
-	defer cancel()
 	first := 10 + 2*m.pair
 	if m.amount == 0 {
 		b, err := c.Balance(ctx, first, client.Freshness{Barrier: true})
@@ -121,7 +119,7 @@ func TestSubmitsAndBarrierReadsAreLinearizableUnderFaults(t *testing.T) {
 	c.MustRun("open", "1", "--issuing")
 	c.MustRun("open", "10", "--count", fmt.Sprint(2*pairs), "--from", "1", "--amount", fmt.Sprint(pairFunds/2))
 
-	r, ctx := &recorder{start: time.Now()}, t.Context()
+	r, ctx := &recorder{start: time.Now()}, c.Context()
 	stop, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()

@@ -18,13 +18,13 @@ func TestANodeThatCannotSearchTheWholeLogNeverDeniesAPayment(t *testing.T) {
 	branch := c.AddNode("branch", pki.Learner)
 	branch.Start("--archive", t.TempDir()+"/unmounted")
 	branch.AwaitReady()
-	reader, barrier := c.Client("admin", branch), client.Freshness{Barrier: true}
+	ctx, reader, barrier := c.Context(), c.Client("admin", branch), client.Freshness{Barrier: true}
 
-	if found, err := reader.Lookup(c.Context(), c.payment.ID, barrier); err != nil || found.Index != c.receipt.Index {
+	if found, err := reader.Lookup(ctx, c.payment.ID, barrier); err != nil || found.Index != c.receipt.Index {
 		t.Fatalf("the look-up gave index %d, want %d: %v", found.Index, c.receipt.Index, err)
 	}
-	logtest.Must(reader.Entry(c.Context(), c.receipt.Index, barrier))
-	for _, err := range reader.Tail(c.Context(), client.TailQuery{Until: new(c.receipt.Index + 1)}) {
+	logtest.Must(reader.Entry(ctx, c.receipt.Index, barrier))
+	for _, err := range reader.Tail(ctx, client.TailQuery{Until: new(c.receipt.Index + 1)}) {
 		testkit.Must(t, err)
 	}
 
@@ -34,7 +34,7 @@ func TestANodeThatCannotSearchTheWholeLogNeverDeniesAPayment(t *testing.T) {
 		c.Prune(voter.Status().GetVerifiedIndex(), voter)
 	}
 	defer c.takeArchiveAway(t)()
-	_, err := reader.Lookup(c.Context(), c.payment.ID, barrier)
+	_, err := reader.Lookup(ctx, c.payment.ID, barrier)
 	first := fmt.Sprintf("first index %d:", branch.Status().GetStorage().GetFirstIndex())
 	if !errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), first) {
 		t.Fatalf("got %v, want ErrPruned and %q", err, first)
