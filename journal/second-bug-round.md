@@ -101,6 +101,7 @@ One lead was not followed: on saturated cores, all three voters' calls to their 
 | coiners | The fixes of castellans-4, millers-1 and millers-2 | 3 | A successor still took a used name (coiners-2) |
 | wheelers | The fix of quorists-2, and then of its own first find | 2 | **A fork,** whose code e0dc65d7 has too (wheelers-1). Its fix brought a stop (wheelers-2) |
 | weavers | The fixes of brokers-2 to 5, millers-3, glaziers' finds and hasty-resume-1 | 4 | A stalled sender paid after a close (weavers-2). That and weavers-3 were regressions |
+| fullers | The fixes of wheelers-1, coiners' finds, hasty-resume-1 and weavers-1 and 2, and the changed tests | 2 | **A loss** in a successor (fullers-1). fullers-2 was a regression |
 
 CI found [ci-7](bugs/ci-7.md), and the checker [hasty-resume-1](bugs/hasty-resume-1.md). The testers of those two fixes could not show that they met the races.
 

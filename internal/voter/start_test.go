@@ -1,9 +1,12 @@
 package voter
 
 import (
+	"context"
 	"errors"
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
@@ -42,5 +45,23 @@ func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
 		if origin.Forgot(idleBlock(log, slot, 0).Certificate, v.keys.public()) != forgotten {
 			t.Errorf("its signature of slot %d counts as forgotten: %v", slot, !forgotten)
 		}
+	}
+}
+
+func TestASessionEndsWhenItsLogMovesToASnapshot(t *testing.T) {
+	s := &session{store: voterBeforeItsCore(t, logtest.New("jump"), nil).cfg.Replica.Store()}
+	watch := func() (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			err = s.awaitJump(ctx)
+		})
+		return err
+	}
+	testkit.Must(t, watch())
+	tree := logtest.Must(verify.NewFrontier(8, make([]verify.Hash, 1)))
+	testkit.Must(t, s.store.Install(store.Anchor{Entries: tree, Results: tree}, nil))
+	if err := watch(); !errors.Is(err, ErrReload) {
+		t.Errorf("it goes on voting with no ids on its disk: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 # ci-8: long tests had one deadline for all their calls
 
-Fixed. The fault was the tests'.
+**The changes to five tests that this file describes were taken out again.** A model reviewer found them less strict: a read that hung could count as refused, and a missed kill was excused too widely.
+Those tests are as at 755a68b5, so both risks remain. Only the change to the registry's test stays.
 
 - **Found by** a model, which read the tests and timed them on a busy host.
 - **How it showed.** Four tests gave all their calls one context of two minutes, which is meant as the bound on one wait. None failed for it alone, but three came near enough.

@@ -21,3 +21,5 @@ A model repeated these lanes on seven shared cores, from 755a68b5 to ca06da9d. I
 | Fuzzing | 58 targets passed 60,000 inputs each. `FuzzSpoiledObjects` is slow, and was stopped twice with no failure, the second time at 5,930. Six targets of code that had changed meanwhile passed again |
 | `TestDeafStreamsHoldUpNoReceipt` | 9 of 9 passed under the detector, at about 15 to 60 runnable threads a core. By reading, a running voter gives the refusal that CI saw once it has lagged, or heard neither peer, for 3 s. That fits the alarms of that run. **Not reproduced,** and nothing was changed |
 | `TestFollowsEveryVoterBeingReplaced` | 7 of 7 passed on those cores. **Not reproduced, and its cause is still not found** |
+
+A model reviewer confirmed that the test is unchanged and still runs under the detector, though with less load beside it.

@@ -9,7 +9,7 @@ If all three voters were killed at that receipt, the log forked, in 4 of 6 runs 
 So the core had the old view and the new store's ids, which were none. Its journal carried it past the snapshot, and it never needed the feed, which would have fetched them.
 
 **Fix.** `storedIDs`, through which every core and every replay of a journal gets its ids, fails if the store lacks any once it has read them. The voter then starts again, and borrows them first. The other readers of ids already looked.
-A core that is running when the replica jumps keeps a whole window of its own, so it is left alone.
+A core that is running when the replica jumps keeps a whole window of its own, and was left alone at first: see [fullers-1](fullers-1.md).
 
 **Tests.** `TestNoCoreStartsOnTheIDsOfALogThatHasMovedToASnapshot` fails without the fix and passes with it. The tester's script passes, twice as `both` and once as `fork`.
 

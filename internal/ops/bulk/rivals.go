@@ -72,10 +72,14 @@ func (j *Job) takenOver() error {
 }
 
 // decide makes a run of no lines for a file that is wholly paid, since an earlier sender of a longer one may be about to begin.
-// A batch from before version 5 is left alone: its last run's counts are all that shows how it was paid. So is one that was closed by hand, for [Job.heedClose].
+// A batch from before version 5 is left alone: its last run's counts are all that shows how it was paid. One that was closed by hand is closed again, since [Job.heedClose] finds only a close.
 func (j *Job) decide(ctx context.Context, state standing) error {
-	if state.Decided == 0 || state.Run == 0 || state.Decided >= j.asked {
+	if state.Decided == 0 || state.Decided >= j.asked {
 		return nil
+	}
+	if state.Run == 0 {
+		_, err := j.save(ctx, ledger.CloseBatch{Batch: j.Batch})
+		return err
 	}
 	return j.begin(ctx, ledger.BeginRun{Batch: j.Batch, Run: rand.Uint64() | 1, Paid: state.Paid, File: j.digest, Asked: j.asked}) //nolint:gosec // no secret
 }

@@ -138,6 +138,15 @@ func TestAFileThatIsWhollyPaidLeavesACloseForAStalledSenderToFind(t *testing.T) 
 	w.want(stalled, "taken over")
 }
 
+func TestAFileThatIsWhollyPaidStopsAnEarlierSenderAfterACloseToo(t *testing.T) {
+	w := start(t)
+	w.interrupt(w.job("may", "1,2,1 1,3,50"), 1)
+	w.must(ledger.CloseBatch{Batch: "may"})
+	later := func() { w.want(w.job("may", "1,2,1"), ErrSentBefore.Error()) }
+	w.want(through(&beside{w, 1, later}, w.job("may", "1,2,1 1,3,50")), "taken over")
+	w.wantPaid(3, 0)
+}
+
 func TestARefusedFileLeavesAnInterruptedBatchOpen(t *testing.T) {
 	amongRivals(t, func(w *world, _ func(string)) {
 		w.interrupt(w.job("may", "1,3,5 "+long), 9)
