@@ -51,3 +51,5 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | 755a68b5 | Passed in 1,458 s. It then failed in 1,473 s, and was refused | [ci-7](bugs/ci-7.md) |
 | 755a68b5, the lane of tests alone, on 20 shared cores at a load of over 600 | Failed, and was stopped | One test met a stray `go.work` ([ci-8](bugs/ci-8.md)). Eight others ran out of time or failed, likely from starvation, which was not proved |
 | ca06da9d | Passed in 1,583 s, at a load of up to 470 | [ci-8](bugs/ci-8.md) and [ci-9](bugs/ci-9.md) have what was repeated beside it |
+| a9926e2a | Passed in 1,419 s | |
+| cc340f82 | Stopped after its lane of tests, for a later commit. Nothing had failed | |

@@ -102,8 +102,9 @@ One lead was not followed: on saturated cores, all three voters' calls to their 
 | wheelers | The fix of quorists-2, and then of its own first find | 2 | **A fork,** whose code e0dc65d7 has too (wheelers-1). Its fix brought a stop (wheelers-2) |
 | weavers | The fixes of brokers-2 to 5, millers-3, glaziers' finds and hasty-resume-1 | 4 | A stalled sender paid after a close (weavers-2). That and weavers-3 were regressions |
 | fullers | The fixes of wheelers-1, coiners' finds, hasty-resume-1 and weavers-1 and 2, and the changed tests | 2 | **A loss** in a successor (fullers-1). fullers-2 was a regression |
+| dyers | The fixes of wheelers-2 and fullers-1 and 2 | 2 | Both were regressions. The first fix of fullers-1 could lose entries at another moment (dyers-2), and was replaced |
 
-CI found [ci-7](bugs/ci-7.md), and the checker [hasty-resume-1](bugs/hasty-resume-1.md). The testers of those two fixes could not show that they met the races.
+CI found [ci-7](bugs/ci-7.md), and the checker [hasty-resume-1](bugs/hasty-resume-1.md). The testers of those two fixes could not show that they met the races. No new tester has tried the present fix of [fullers-1](bugs/fullers-1.md). The last testers still found bugs.
 
 The record of quorists had nine runs, with about 850 faults, 254,000 receipts and 422,000 reads, and no fork, loss or wrong answer. Its judge caught all 35 spoiled copies. Five runs passed.
 Of the others, one stalled on overloaded cores, one had a misleading line in a log, one changed a notary in a way that is no longer supported, and one raised `archive_damaged` for a false read. A tenth was stopped at sheriffs-2.
@@ -116,6 +117,8 @@ These leads were seen once or only read, and nobody followed them:
 - A voter that had installed a snapshot logged that an honest peer "sent something false".
 - A learner that had caught up on a nearly full disk still had its alarms about that, until a restart or for some time.
 - A post's own reference is not compared with other leading zeros, and a later sender whose file is refused stops no earlier one that has yet to begin.
+- A batch that is closed again by a rerun may take a later run off `tally batch list`, or replace a close by one from a slower clock.
+- Four of dyers' runs, on three builds, never came to the jump that they waited for.
 - While an earlier loss in the archive stands, a node does not look for another beyond the first 4,096 packs of its log.
 - The entries of [millers-3](bugs/millers-3.md), [quorists-2](bugs/quorists-2.md), [glaziers-2](bugs/glaziers-1.md) and [wheelers-2](bugs/wheelers-2.md) each name a narrower case.
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
+	"tally/internal/net/transport"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -48,20 +50,24 @@ func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
 	}
 }
 
-func TestASessionEndsWhenItsLogMovesToASnapshot(t *testing.T) {
-	s := &session{store: voterBeforeItsCore(t, logtest.New("jump"), nil).cfg.Replica.Store()}
-	watch := func() (err error) {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			err = s.awaitJump(ctx)
-		})
-		return err
-	}
-	testkit.Must(t, watch())
-	tree := logtest.Must(verify.NewFrontier(8, make([]verify.Hash, 1)))
-	testkit.Must(t, s.store.Install(store.Anchor{Entries: tree, Results: tree}, nil))
-	if err := watch(); !errors.Is(err, ErrReload) {
-		t.Errorf("it goes on voting with no ids on its disk: %v", err)
+func TestASessionWhoseLogMovesToASnapshotGoesOnAndAsksForTheIDs(t *testing.T) {
+	log := logtest.New("jump")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var asked atomic.Bool
+	v := voterThatDials(t, log, nil, func(context.Context, string) (*transport.Conn, error) {
+		asked.Store(true)
+		cancel()
+		return nil, net.ErrClosed
+	})
+	s := &session{voter: v, store: v.cfg.Replica.Store()}
+	trust, _, err := verify.NewTrust(log.History()).Extend(log.Fill(8))
+	testkit.Must(t, err)
+	_, next, err := trust.Extend(log.Fill(1))
+	testkit.Must(t, err)
+	testkit.Must(t, s.store.Install(store.Anchor{Entries: trust.Frontier(), Results: trust.Frontier()}, nil))
+	testkit.Must(t, s.store.Append(next, nil, nil))
+	if err := s.keepIDs(ctx); err != nil || !asked.Load() {
+		t.Errorf("it has asked another voter: %v, and ends the session with: %v", asked.Load(), err)
 	}
 }

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAFileThatIsWhollyPaidStopsAnEarlierSenderAfterACloseToo` fails without the fix and passes with it. The scripts of both finds pass.
 
-**Cost.** One entry for each such run. A sender that starts while it is under way may exit 4, and can be run again.
+**Cost.** One entry for each such run. A sender that starts while it is under way may exit 4, and can be run again. The next tester showed that in 7 of 7 runs (dyers-1), and advised keeping the fix, since the old bug paid a line.
