@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,20 +19,18 @@ const (
 	lossy    = "lossy-wan"
 	lossier  = "lossier-wan"
 	failover = "failover"
+	busy     = "busy-host"
 	peak     = "peak"
 	flood    = "flood"
 )
 
-var measures = []string{steady, clean, lossy, lossier, failover, peak, flood}
+var measures = []string{steady, clean, lossy, lossier, failover, busy, peak, flood}
 
 // floodRate is more than any of the systems can save.
-const floodRate = 450_000
+const floodRate = 1_200_000
 
 // latencyBudget is the p99, in milliseconds, under which a rate counts as held.
 const latencyBudget = 50
-
-// firstRate is where the search for the highest rate starts.
-const firstRate = 40_000
 
 // shortWarmup comes before a load whose length is given by a flag.
 const shortWarmup = scenario.Duration(2 * time.Second)
@@ -51,24 +48,22 @@ func checkMeasure(name string) error {
 }
 
 func (b *bench) measure(ctx context.Context, measure string) error {
+	rates := b.rates
 	switch {
-	case measure == flood:
-		sc, err := b.atRate(flood, floodRate)
-		if err != nil {
-			return err
-		}
-		return b.takeTurns(ctx, sc)
-	case measure != peak:
+	case measure != peak && measure != flood:
 		sc, err := b.loadScenario(measure)
 		if err != nil {
 			return err
 		}
 		return b.takeTurns(ctx, sc)
-	case len(b.rates) == 0:
-		return b.findPeaks(ctx)
+	case len(rates) > 0:
+	case measure == flood:
+		rates = []float64{floodRate}
+	default:
+		return findPeaks(b.systems, b.from, func(name string, rate float64) (bool, error) { return b.holds(ctx, name, rate) })
 	}
-	for _, rate := range b.rates {
-		sc, err := b.atRate(peak, rate)
+	for _, rate := range rates {
+		sc, err := b.atRate(measure, rate)
 		if err == nil {
 			err = b.takeTurns(ctx, sc)
 		}
@@ -93,13 +88,16 @@ func (b *bench) loadScenario(name string) (*scenario.Scenario, error) {
 	return sc, nil
 }
 
-// atRate is the steady scenario, with one learner, at another rate.
+// atRate is the steady scenario at another rate.
 func (b *bench) atRate(measure string, rate float64) (*scenario.Scenario, error) {
 	sc, err := b.loadScenario(steady)
 	if err != nil {
 		return nil, err
 	}
-	sc.Name, sc.Learners, sc.Warmup = measure, 1, shortWarmup
+	sc.Name, sc.Learners, sc.Warmup = measure, b.learners, shortWarmup
+	if b.learners == 0 {
+		sc.Reads.PerSecond = 0 // they all go to learners
+	}
 	sc.Duration = sc.Warmup + scenario.Duration(b.hold)
 	sc.Load.Rate = []scenario.RateStep{{PerSecond: rate}}
 	return sc, nil
@@ -112,15 +110,6 @@ func (b *bench) takeTurns(ctx context.Context, sc *scenario.Scenario) error {
 			if _, err := b.try(ctx, name, sc); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-func (b *bench) findPeaks(ctx context.Context) error {
-	for _, name := range b.systems {
-		if err := search(firstRate, func(rate float64) (bool, error) { return b.holds(ctx, name, rate) }); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -145,24 +134,6 @@ func (b *bench) holds(ctx context.Context, name string, rate float64) (bool, err
 		}
 	}
 	return held > failed, nil
-}
-
-// search doubles the rate until it fails, and then narrows the limit down to a tenth.
-func search(rate float64, holds func(rate float64) (bool, error)) error {
-	const step = 5000
-	for low, high := 0.0, math.Inf(1); high-low > max(low/10, step); {
-		held, err := holds(rate)
-		if err != nil {
-			return err
-		}
-		if held {
-			low = rate
-		} else {
-			high = rate
-		}
-		rate = math.Round(min(2*rate, (low+high)/2)/step) * step
-	}
-	return nil
 }
 
 // try runs a trial and saves it. The scenario's name is the measure.

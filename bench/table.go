@@ -27,6 +27,7 @@ var figures = []figure{
 	{"p99, ms", clean, func(t trial) float64 { return t.p99 }},
 	{"p99, ms", lossy, func(t trial) float64 { return t.p99 }},
 	{"p99, ms", lossier, func(t trial) float64 { return t.p99 }},
+	{"p99, ms", busy, func(t trial) float64 { return t.p99 }},
 	{"saved a second", flood, func(t trial) float64 { return t.savedPerSecond }},
 	{"longest gap, ms", failover, func(t trial) float64 { return t.longestGap }},
 	{"p99, ms", failover, func(t trial) float64 { return t.p99 }},

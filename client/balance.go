@@ -107,6 +107,9 @@ type balanceAnswer struct {
 
 // proved leaves only what the rows prove, if that is fresh enough.
 func (a balanceAnswer) proved(fresh Freshness) (Balance, error) {
+	if a.Verified.Branch != "" { // It has been held to the freshness.
+		return a.Balance, nil
+	}
 	verified, err := provedAt(a.rows, a.certificate, fresh)
 	return Balance{a.Proved.Account, verified, a.Proved}, err
 }
@@ -152,7 +155,7 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 func (r *Reader) balanceAt(ctx context.Context, n *node, request *tallyv1.GetBalanceRequest, fresh Freshness) (a balanceAnswer, _ error) {
 	request.Freshness, request.Prove = demand{Freshness: fresh}.atOnce(), true
 	response, err := n.ledger.GetBalance(ctx, request)
-	if err == nil && response.GetState() == nil && request.GetProvedIndex() == 0 { // It has just started, and has not waited.
+	if err == nil && response.GetState() == nil && request.GetProvedIndex() == 0 && !n.isBranch() { // It has just started, and has not waited.
 		request.ProvedIndex = 1
 		response, err = n.ledger.GetBalance(ctx, request)
 	}
@@ -176,6 +179,9 @@ func (r *Reader) noRows() error {
 
 // checkAccount checks an answer's certificate and basis, and the account under them.
 func (r *Reader) checkAccount(ctx context.Context, n *node, account uint64, response provedAccountAnswer, fresh Freshness) (a balanceAnswer, err error) {
+	if n.isBranch() {
+		return vouchedAccount(ctx, n, account, response, fresh)
+	}
 	if a.certificate, a.Verified, err = r.certify(ctx, n, response, fresh); err != nil {
 		return a, err
 	}
@@ -192,6 +198,7 @@ type provedAccountAnswer interface {
 	certified
 	basedAnswer
 	accountAnswer
+	GetVerified() *tallyv1.Verified
 }
 
 // accountAnswer is an answer about one account.
@@ -237,7 +244,7 @@ func checkAccountRows(number uint64, proofs []*tallyv1.RowProof, state *verify.P
 	if err != nil {
 		return nil, err
 	}
-	p := &ProvedAccount{Open: proofs[0].GetTable() != ledger.GapsTable, Index: state.Size(), Time: time.UnixMilli(state.Time()).UTC()}
+	p := &ProvedAccount{Open: proofs[0].GetTable() == ledger.AccountsTable, Index: state.Size(), Time: time.UnixMilli(state.Time()).UTC()}
 	at := machine.Slot(proofs[0].GetSlot())
 	var fits bool
 	if p.Open {
@@ -245,8 +252,8 @@ func checkAccountRows(number uint64, proofs []*tallyv1.RowProof, state *verify.P
 		fits = p.Number == number
 	} else {
 		var gap []byte
-		gap, err = rows(ledger.GapsTable, at)
-		fits = ledger.GapHas(gap, number)
+		gap, err = rows(proofs[0].GetTable(), at)
+		fits = ledger.ShowsAbsent(proofs[0].GetTable(), gap, number)
 	}
 	if err == nil && (!fits || !allRead()) { // A statement saves the rows, and any text passes for the name of an empty table.
 		err = fmt.Errorf("its proof is not about account %d alone", number)

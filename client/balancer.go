@@ -42,7 +42,7 @@ type backend struct {
 // triesAnother is given the failure of a read. It reports whether the node's address now leads to another than when that began.
 // The search outlasts the read, so that callers with short deadlines move on too.
 func (r *Reader) triesAnother(ctx context.Context, n *node, began time.Time, failure error) bool {
-	b := n.backends
+	b := &n.backends
 	if hasAddress(r.voters(), n.address) || !n.frames.Connected() || errors.Is(failure, ErrFull) || errors.Is(ctx.Err(), context.Canceled) {
 		return false
 	}
@@ -62,7 +62,7 @@ func (r *Reader) triesAnother(ctx context.Context, n *node, began time.Time, fai
 
 // lookBehind dials a node's address until one answers that has not failed of late.
 func (r *Reader) lookBehind(n *node) {
-	b := n.backends
+	b := &n.backends
 	if time.Since(b.since) > shunFor {
 		b.shunned, b.since, b.inVain = map[string]bool{}, time.Now(), time.Time{}
 	}
@@ -80,7 +80,7 @@ func (r *Reader) lookBehind(n *node) {
 		if err != nil {
 			continue
 		}
-		if !b.shunned[conn.Peer.Name] {
+		if !b.shunned[conn.Peer.Name] && r.meet(n, conn.Peer) == nil {
 			n.frames.Use(conn)
 			b.current.Store(&backend{conn.Peer.Name, time.Now()})
 			return

@@ -44,9 +44,12 @@ type Config struct {
 	// It gains answers while no two voters are in reach, each after up to 5 s; how often that helps was not measured. It is off for the same
 	// reason as Unproved. See journal/bugs/readers-2.md.
 	Unconfirmed func(word string)
+	// NoBranches refuses a branch among Nodes, whose word a reader of the same owner otherwise takes. It gains answers that always
+	// carry their proofs. It is off because only that owner can run such a branch. Turn it on to keep proofs. See journal/branches.md.
+	NoBranches bool
 	// Dial opens every connection. Nil means plain TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// MaxPending is the most commands that may wait for a receipt. Zero means 16,384.
+	// MaxPending is the most commands that may wait for a receipt. Zero means 65,536.
 	// They may hold 64 MiB between them.
 	MaxPending int
 	// InOrder has commands reach the log in the order in which they were submitted, also when the leader changes or a voter fails.

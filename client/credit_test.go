@@ -140,3 +140,15 @@ func TestASmallQueueIsNeverRefusedForItsAge(t *testing.T) {
 	w.load(200, 6*time.Second)
 	w.wantWorstUnder(time.Second)
 }
+
+// As an overload begins, each voter's queue is the longest for a moment. Copies would take the room of first commands.
+func TestAVoterThatIsLeftForBeingSlowKeepsTheCommandsThatItIsSaving(t *testing.T) {
+	w := newWorld(t)
+	w.grantAll(5000)
+	w.voters[near].perCommand, w.voters[near].longestQueue = ms, time.Hour
+	w.load(500, 2*time.Second)
+	w.load(2000, time.Second)
+	if w.homes[1] != second || w.router.resent > 0 {
+		t.Errorf("new commands went to seats %v in turn, and %d were sent again", w.homes, w.router.resent)
+	}
+}

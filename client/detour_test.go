@@ -72,3 +72,48 @@ func TestTheDetourMayUseAVoterThatWasOutEarlier(t *testing.T) {
 		w.wantWorstUnder(31 * ms)
 	})
 }
+
+func TestAClientGoesRoundAVoterThatFaltersAndComesBack(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.grantAll(1000)
+		v := w.voters[near]
+		w.leader, v.falters, w.voters[second].commit = second, true, 28*ms
+		for i := range 50 {
+			w.after(time.Duration(i)*90*ms, func() { v.pausedUntil = w.now.Add(30 * ms) })
+		}
+		w.load(perSecond, time.Second)
+		w.load(perSecond, 4*time.Second)
+		w.wantHomes(second)
+		w.wantWorstUnder(31 * ms)
+		if quickest := slices.Min(w.latencies); quickest > 21*ms || v.received > 0 {
+			w.t.Errorf("the quickest command took %v, and the voter that falters got %d", quickest, v.received)
+		}
+
+		v.falters = false
+		w.load(perSecond, time.Second)
+		w.wantHomes(second, near)
+	})
+}
+
+func TestAVoterThatFaltersServesOnceTheLeaderThatItNamesHasFailed(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.grantAll(1000)
+		w.leader, w.voters[near].falters = second, true
+		w.load(perSecond, time.Second)
+		w.voters[near].expectsNothing, w.voters[far].expectsNothing = true, true
+		w.voters[second].pausedUntil = w.now.Add(time.Hour)
+		w.load(perSecond, 2*time.Second)
+		w.wantHomes(second, near)
+		w.wantWorstUnder(150 * ms)
+	})
+}
+
+func TestAVoterThatComesBackFalteringSendsReceiptsAtOnce(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.kill(near, time.Second)
+		w.leader, w.voters[near].falters, w.voters[second].commit = second, true, 28*ms
+		w.load(perSecond, 1200*ms)
+		w.load(perSecond, time.Second)
+		w.wantWorstUnder(21 * ms)
+	})
+}

@@ -42,7 +42,27 @@ var (
 	ErrClosed = errors.New("client closed")
 )
 
-var errBehind = fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
+var (
+	errBehind    = fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
+	errOlderNode = fmt.Errorf("%w: it is of an older release, which lacks this read; upgrade the nodes, or until then use their release's tally", ErrUnavailable)
+)
+
+// unknownError is [ErrUnknown] with its cause. It is never also an error that means "not saved", on which a caller would pay again.
+type unknownError struct{ cause error }
+
+func unknownf(format string, args ...any) error { return unknownError{fmt.Errorf(format, args...)} }
+
+func (e unknownError) Error() string { return ErrUnknown.Error() + ": " + e.cause.Error() }
+
+func (e unknownError) Is(target error) bool {
+	switch target {
+	case ErrUnknown:
+		return true
+	case ErrUnavailable, ErrPruned, ErrFull, ErrClosed, ErrExpired, ErrClash, ErrInvalid, ErrDenied, ErrNotFound:
+		return false
+	}
+	return errors.Is(e.cause, target)
+}
 
 // unknownError is [ErrUnknown] with its cause. It is never also an error that means "not saved", on which a caller would pay again.
 type unknownError struct{ cause error }
@@ -104,4 +124,12 @@ func unverified(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnverified, err)
+}
+
+// orOlder explains a node's error for a call that this release has added.
+func (n *node) orOlder(err error) error {
+	if connect.CodeOf(err) == connect.CodeUnimplemented && !n.isBranch() {
+		return errOlderNode
+	}
+	return err
 }

@@ -98,6 +98,44 @@ func TestOnlyATrueReceiptIsAccepted(t *testing.T) {
 	}
 }
 
+func TestAJointProofGivesAllItsReceiptsOrNone(t *testing.T) {
+	log := logtest.New("joint")
+	c := log.Fill(7).Certificate
+	receive := func(spoil func(*tallyv1.SubmitStreamResponse)) ([]Receipt, error) {
+		w := newWaiting(log)
+		w.router.maxPending, w.router.window = 2, 2
+		first := w.conn.route.flights[0].call
+		_ = w.router.submit(&call{ctx: t.Context(), leaf: log.Entries[5].Leaf(), done: first.done}, time.Now())
+		response := &tallyv1.SubmitStreamResponse{Certificate: c.Append(nil), Outcomes: []*tallyv1.Outcome{{Index: 3}, {Sequence: 1, Index: 5}}}
+		for from, to := range verify.JointSubtrees([]uint64{3, 5}, c.Size) {
+			var subtree verify.Frontier
+			for _, e := range log.Entries[from:to] {
+				subtree.Push(e.Leaf())
+			}
+			root := subtree.Root()
+			response.JointProof = append(response.JointProof, root[:]...)
+		}
+		spoil(response)
+		err := w.receive(w.conn, response)
+		return w.receipts, err
+	}
+	receipts, err := receive(func(*tallyv1.SubmitStreamResponse) {})
+	if err != nil || len(receipts) != 2 || receipts[0].covers() != nil || receipts[1].covers() != nil {
+		t.Fatalf("a true proof gives %v, %v", receipts, err)
+	}
+	for name, spoil := range map[string]func(*tallyv1.SubmitStreamResponse){
+		"no proof":        func(r *tallyv1.SubmitStreamResponse) { r.JointProof = nil },
+		"a flipped proof": func(r *tallyv1.SubmitStreamResponse) { r.JointProof[40] ^= 1 },
+		"a ragged proof":  func(r *tallyv1.SubmitStreamResponse) { r.JointProof = append(r.JointProof, 0) },
+		"swapped entries": func(r *tallyv1.SubmitStreamResponse) { r.Outcomes[0].Sequence, r.Outcomes[1].Sequence = 1, 0 },
+		"one index twice": func(r *tallyv1.SubmitStreamResponse) { r.Outcomes[1].Index = 3 },
+	} {
+		if receipts, err := receive(spoil); err == nil || len(receipts) > 0 {
+			t.Errorf("%s gives %d receipts, and %v", name, len(receipts), err)
+		}
+	}
+}
+
 func TestACheckedCertificateIsSharedUntilItsMembershipEnds(t *testing.T) {
 	log := logtest.New("shared")
 	certificate := log.Fill(2).Certificate

@@ -20,6 +20,7 @@ type pageChecker struct {
 	lost        verify.Lost
 	certificate *verify.Certificate
 	basis       basis
+	vouched     bool // by a branch, which sends no proofs
 }
 
 // check takes the page's account as it has been checked.
@@ -46,7 +47,10 @@ func (c pageChecker) check(balance Balance, response *tallyv1.GetHistoryResponse
 		}
 		proof, resultProof = withShared(entry.GetProof(), m.GetSharedProof(), proof), withShared(entry.GetResultProof(), m.GetSharedResultProof(), resultProof)
 		movement, err := c.movement(entry, m, proof, resultProof)
-		if err == nil {
+		if err == nil && m != nil && m.Counterparty != nil { // or a saved statement could carry a false one
+			err = errors.New("it names a counterparty, which was not asked for")
+		}
+		if movement.Counterparty = ledger.Counterparty(c.account, movement.Step.Command, movement.Result); err == nil {
 			err = h.extend(movement)
 		}
 		if err != nil {
@@ -69,7 +73,7 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 
 	v.Index, v.Hidden, v.Lined = entry.GetIndex(), m.GetHidden(), m.GetProof() != nil
 	state := c.basis.over(v.Index)
-	v.Proved = state != nil
+	v.Proved = state != nil || c.vouched
 	if v.Hidden && (!v.Lined || !proto.Equal(entry, &tallyv1.Entry{Index: v.Index, Proof: proof, ResultProof: resultProof})) {
 		return v, errors.New("it is hidden, and yet says more than its line")
 	}
@@ -86,7 +90,7 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 		return v, err
 	}
 	line := proofpb.ToLine(m.GetProof().GetLine())
-	if v.Proved {
+	if state != nil {
 		if v.expiry, err = checkLine(state, v.Index, m, resultProof); err != nil {
 			return v, err
 		}
@@ -97,6 +101,11 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 }
 
 func (c pageChecker) record(entry *tallyv1.Entry) (Record, error) {
+	if c.vouched {
+		record, err := decodeRecord(entry, false)
+		record.Confirmed = true
+		return record, err
+	}
 	record, err := toRecord(entry, c.certificate, c.memos && !c.lost.Has(entry.GetIndex()))
 	if err == nil {
 		err = record.proveResult(c.basis, entry)

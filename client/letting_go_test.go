@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tally/internal/base/widejson"
@@ -115,4 +116,37 @@ func TestEvidenceNeedsTheHandoversOfItsCertificate(t *testing.T) {
 	if _, err := logtest.Must(NewTrust(log.Genesis)).Evidence(record); !errors.Is(err, verify.ErrUnknownEpoch) {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestALateOfferLeavesTheNextConnectionItsCommands(t *testing.T) {
+	c := withIdleVoter(t, logtest.New(t.Name()))
+	if err := c.SubmitAsync(t.Context(), NewCommand(nil, nil), func(Receipt, error) {}); err != nil {
+		t.Fatal(err)
+	}
+	if request := c.takeRequest(&conn{route: c.router.routes[0]}); request != nil {
+		t.Errorf("a connection that has ended takes %v", request)
+	}
+}
+
+// slowOffers is a connection on a host where a write takes long.
+type slowOffers struct{ net.Conn }
+
+func (slowOffers) Offer([]byte) bool {
+	time.Sleep(time.Millisecond)
+	return true
+}
+
+func TestABurstIsJoinedHoweverLongAWriteTakes(t *testing.T) {
+	log := logtest.New(t.Name())
+	log.Fill(5)
+	synctest.Test(t, func(t *testing.T) {
+		w := newWaiting(log)
+		w.conns[0], w.conn.stream = w.conn, stream{Conn: slowOffers{}}
+		if !w.conn.goesAlone(time.Now()) || !w.offer(w.conn) {
+			t.Fatal("the first command is left to the writer")
+		}
+		if w.conn.goesAlone(time.Now()) {
+			t.Error("the command straight after it goes alone too")
+		}
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -18,6 +19,8 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/base/wait"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
@@ -41,6 +44,8 @@ type liar struct {
 	refuse  func(method string) error                                        // which may also keep the caller waiting
 	mishear func(request protoreflect.Message)                               // changes the question
 	heed    func(request protoreflect.Message, response proto.Message) error // a lie that depends on the request
+	stream  []*tallyv1.FollowResponse                                        // the answer to every Follow; if nil, the first part of the real one
+	sending func(*tallyv1.FollowResponse)                                    // may delay and change each part of that
 }
 
 func (l *liar) server() *connect.Server {
@@ -93,6 +98,58 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 	}
 	l.walk(response.ProtoReflect(), "")
 	return stream.Send(response)
+}
+
+// follow sends a stream that stands still after its last update.
+func (l *liar) follow(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	request := new(tallyv1.FollowRequest)
+	err := stream.Receive(request)
+	if err == nil && l.refuse != nil {
+		err = l.refuse("Follow")
+	}
+	var parts []*tallyv1.FollowResponse
+	if err == nil {
+		parts, err = l.parts(ctx, request)
+	}
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if l.sending != nil {
+			l.sending(parts[i])
+		}
+		err = stream.Send(parts[i])
+	}
+	for err == nil && wait.Sleep(ctx, 20*time.Millisecond) {
+		err = stream.Send(&tallyv1.FollowResponse{Certificate: parts[0].GetCertificate()})
+	}
+	return err
+}
+
+func (l *liar) parts(ctx context.Context, request *tallyv1.FollowRequest) (parts []*tallyv1.FollowResponse, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	honest, key := l.stream, request.String()
+	if honest == nil && l.honest[key] == nil {
+		upstream, err := tallyv1connect.NewLedgerServiceClient(l.upstream).Follow(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = upstream.Close() }()
+		first, err := upstream.Receive()
+		if err != nil {
+			return nil, err
+		}
+		l.honest[key] = first
+	}
+	if honest == nil {
+		honest = append(honest, l.honest[key].(*tallyv1.FollowResponse))
+	}
+	for _, part := range honest {
+		if part = proto.CloneOf(part); l.edit != nil {
+			l.edit(part)
+		}
+		l.walk(part.ProtoReflect(), "")
+		parts = append(parts, part)
+	}
+	return parts, nil
 }
 
 func (l *liar) walk(m protoreflect.Message, path string) {
@@ -170,6 +227,9 @@ func (l *liar) serveAs(t *testing.T, c *testcluster.Cluster, as *testcluster.Nod
 	})
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	streams := connect.NewServer()
+	streams.Register(connect.Method{Handler: l.follow, Spec: connect.Spec{Procedure: tallyv1connect.LedgerServiceFollowProcedure, StreamType: connect.StreamTypeServer}})
+	connecthttp.Mount(mux, streams)
 	l.address = pkitest.Serve(t, node, mux)
 	return l
 }
@@ -203,6 +263,8 @@ func TestNoChangeToAnAnswerGetsPastTheReader(t *testing.T) {
 		"inclusion":   func() (any, error) { return r.ProveInclusion(ctx, paid.Index, fresh) },
 		"consistency": func() (any, error) { return r.ProveConsistency(ctx, 3, fresh) },
 		"result":      func() (any, error) { return r.ProveResult(ctx, paid.Index) },
+		"totals":      func() (any, error) { return r.Totals(ctx, client.AccountsQuery{}, fresh) },
+		"owner":       func() (any, error) { return r.Totals(ctx, client.AccountsQuery{Owner: "admin"}, fresh) },
 	} {
 		l.aim(-1)
 		truth, refused := logtest.Must(read()), 0

@@ -15,6 +15,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/framedrpc"
+	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/verify"
 )
@@ -27,10 +28,12 @@ type node struct {
 	target
 	log      tallyv1connect.LogServiceClient
 	ledger   tallyv1connect.LedgerServiceClient
-	frames   *framedrpc.Transport            // carries log and ledger
-	streams  tallyv1connect.LogServiceClient // over HTTP/2, for its flow control; it checks no identity
+	frames   *framedrpc.Transport               // carries log and ledger
+	streams  tallyv1connect.LogServiceClient    // over HTTP/2, for its flow control; it checks no identity
+	follows  tallyv1connect.LedgerServiceClient // likewise
+	kind     atomic.Int32                       // of what answers over frames
+	backends backends
 	last     atomic.Pointer[parsedNote]
-	backends *backends
 }
 
 type parsedNote struct {
@@ -54,23 +57,26 @@ func (r *Reader) node(at target) *node {
 	if n, ok := r.nodes.Load(at); ok {
 		return n.(*node)
 	}
-	behind := new(backends)
-	frames := framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) {
+	made := &node{target: at}
+	made.frames = framedrpc.NewTransport(func(ctx context.Context) (net.Conn, error) {
 		conn, err := r.dial(ctx, at, transport.Read)
-		if err == nil {
-			behind.current.Store(&backend{name: conn.(*transport.Conn).Peer.Name})
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		if err := r.meet(made, conn.(*transport.Conn).Peer); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
+		made.backends.current.Store(&backend{name: conn.(*transport.Conn).Peer.Name})
+		return conn, nil
 	})
-	unary := connect.NewClient(frames)
+	unary := connect.NewClient(made.frames)
 	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: r.streams}, "https://"+at.address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))
-	n, known := r.nodes.LoadOrStore(at, &node{
-		target: at, frames: frames, backends: behind, streams: tallyv1connect.NewLogServiceClient(streams),
-		log: tallyv1connect.NewLogServiceClient(unary), ledger: tallyv1connect.NewLedgerServiceClient(unary),
-	})
+	made.log, made.ledger = tallyv1connect.NewLogServiceClient(unary), tallyv1connect.NewLedgerServiceClient(unary)
+	made.streams, made.follows = tallyv1connect.NewLogServiceClient(streams), tallyv1connect.NewLedgerServiceClient(streams)
+	n, known := r.nodes.LoadOrStore(at, made)
 	if !known && r.life.Err() != nil { // Close may have missed it.
-		frames.Close()
+		made.frames.Close()
 	}
 	return n.(*node)
 }
@@ -81,7 +87,7 @@ func (r *Reader) dial(ctx context.Context, at target, protocol string) (net.Conn
 	if err != nil {
 		return nil, err
 	}
-	if at.identity == "" || conn.Peer.Name == at.identity {
+	if at.identity == "" || conn.Peer.Name == at.identity && conn.Peer.Roles.Has(pki.Node) { // A client could share a voter's name.
 		return conn, nil
 	}
 	closing := conn.Close()

@@ -279,3 +279,12 @@ func TestSendsNoCopiesWhileItsOwnLineIsFull(t *testing.T) {
 		t.Errorf("%d hedges and %d resends", w.router.hedged, w.router.resent)
 	}
 }
+
+func TestAClientWhoseReceiptsComeInTimeSeldomTicks(t *testing.T) {
+	w := newWorld(t)
+	w.load(133, 5*time.Second)
+	w.load(133, 10*time.Second)
+	if w.ticks > 200 {
+		t.Errorf("%d ticks in 10 s", w.ticks)
+	}
+}

@@ -72,7 +72,7 @@ func (s statementReader) plan(ctx context.Context, top, since uint64) (last hist
 		marks = []uint64{*last.Next}
 	}
 	if marks != nil && marks[0] >= since {
-		found, err := s.seek(ctx, marks[0], since, pageStride)
+		found, err := s.seek(ctx, marks[0], since, s.stride)
 		if err != nil {
 			return last, nil, 0, err
 		}
@@ -100,7 +100,7 @@ func (s statementReader) reaches(p historyPage, downTo uint64) bool {
 func (s statementReader) page(ctx context.Context, start, downTo uint64) (historyPage, error) {
 	page, err := patiently(ctx, s.Reader, s.patience, func(ctx context.Context) (historyPage, error) {
 		request := &tallyv1.GetHistoryRequest{
-			Account: &s.account, Start: &start, Limit: pageStride + 1, Attachments: true, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
+			Account: &s.account, Start: &start, Limit: s.stride + 1, Attachments: !s.thin, ProvedIndex: start + 1, DownTo: downTo, Hurry: true,
 		}
 		return s.statementPage(ctx, request, s.shown)
 	})

@@ -8,7 +8,6 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/transport"
-	"tally/verify"
 )
 
 // stream carries the messages of LogService.SubmitStream in plain frames, which cost a voter far
@@ -16,14 +15,16 @@ import (
 type stream = protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitStreamResponse, *tallyv1.SubmitStreamResponse]
 
 // openStream connects to the holder of a seat. The connection ends with ctx.
-func (c *Client) openStream(ctx context.Context, seat verify.Seat, from *route) (*stream, error) {
+func (c *Client) openStream(ctx context.Context, n *conn) error {
 	// Results are taken on a voter's word, so no other node will do.
-	conn, err := c.dial(ctx, target{seat.Address, seat.Identity}, transport.Submit)
+	conn, err := c.dial(ctx, target{n.seat.Address, n.seat.Identity}, transport.Submit)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	return &stream{Conn: &arrivals{ReadWriter: conn, client: c, from: from}, Limit: maxResponse}, nil
+	n.arrivals = arrivals{ReadWriter: conn, client: c, from: n.route}
+	n.stream = stream{Conn: &n.arrivals, Limit: maxResponse}
+	return nil
 }
 
 // arrivals counts any bytes as a voter's sign of life, since a response may take long on a slow line.
@@ -44,3 +45,6 @@ func (a *arrivals) Read(p []byte) (int, error) {
 	}
 	return n, err
 }
+
+// Offer is that of the transport's connection.
+func (a *arrivals) Offer(p []byte) bool { return a.ReadWriter.(*transport.Conn).Offer(p) }

@@ -26,8 +26,8 @@ func TestATailGivesEachNodeATurnHoweverLongItWasSuspended(t *testing.T) {
 		},
 	}))
 	defer r.Close()
-	woken := &tail{Reader: r, answered: time.Now(), moved: time.Now().Add(-2 * tailStandstill)}
-	err := woken.run(t.Context())
+	woken := &tail{streaming: streaming{Reader: r, answered: time.Now(), moved: time.Now().Add(-2 * tailStandstill)}}
+	err := woken.run(t.Context(), woken.follow)
 	if _, both := asked.Load(nodes[1]); !both || !errors.Is(err, ErrUnavailable) {
 		t.Errorf("it asked the second node: %v, and ended with %v", both, err)
 	}

@@ -16,6 +16,10 @@ const (
 	maxPause = 200 * time.Millisecond
 	// pingInterval keeps each voter's distance and credit current.
 	pingInterval = time.Second
+	// idlePings is how many times rarer they are for the voters that a quiet client does not use. Pings are much of what a crowd of those costs.
+	idlePings = 10
+	// maxStagger bounds what each client adds to pingInterval.
+	maxStagger = pingInterval / 2
 	// lineFullFor outlasts the pauses between a voter's words that it is receiving a request.
 	lineFullFor = 2 * maxPause
 	// deadAfter is the silence after which a connection is dialled again. It outlasts several of TCP's retransmissions.

@@ -27,12 +27,14 @@ type Trust struct {
 	states       [checkedStates]atomic.Pointer[agreedState]
 	attestations [checkedAttestations]atomic.Pointer[checkedAttestation]
 	witness      witness
+	dials        dialTurns
+	swamp        swamp
 	sawSwitch    atomic.Bool
 }
 
 // checked is one certificate's verdict. Every client that meets the certificate waits for the same check.
 type checked struct {
-	once        sync.Once
+	done        chan struct{}   // Closing it wakes hundreds at once, where a lock would pass from each to the next.
 	history     *verify.History // a retired membership vouches for nothing new, so a verdict holds only under this
 	certificate verify.Certificate
 	err         error
@@ -45,6 +47,7 @@ func NewTrust(genesis verify.Genesis) (*Trust, error) {
 		return nil, err
 	}
 	t := new(Trust)
+	t.dials.init()
 	t.history.Store(history)
 	return t, nil
 }
@@ -109,28 +112,29 @@ func parseHandovers(encoded [][]byte) (_ []verify.Handover, err error) {
 
 // check is History.Check, done once for each certificate. It returns a copy that callers share.
 func (t *Trust) check(c verify.Certificate) (*verify.Certificate, error) {
-	verdict := t.verdictOf(&c)
-	verdict.once.Do(func() {
-		verdict.err = verdict.history.Check(verdict.certificate)
-		if verdict.err == nil {
+	verdict, fresh := t.verdictOf(&c)
+	if fresh {
+		if verdict.err = verdict.history.Check(verdict.certificate); verdict.err == nil {
 			t.see(verdict.certificate)
 		}
-	})
+		close(verdict.done)
+	}
+	<-verdict.done
 	t.doubt(verdict.err)
 	return &verdict.certificate, cmp.Or(verdict.err, t.conflictError())
 }
 
-// verdictOf takes no lock, since all the clients of a process come here at the same moment.
-func (t *Trust) verdictOf(c *verify.Certificate) *checked {
+// verdictOf takes no lock, since all the clients of a process come here at the same moment. The one that gets a fresh verdict must fill it in.
+func (t *Trust) verdictOf(c *verify.Certificate) (_ *checked, fresh bool) {
 	random := binary.LittleEndian.Uint16(c.Signatures[0].Bytes[:]) ^ binary.LittleEndian.Uint16(c.Signatures[1].Bytes[2:])
 	place := &t.checked[random%checkedCertificates]
 	for {
 		history, known := t.History(), place.Load()
 		if known != nil && known.history == history && known.certificate == *c {
-			return known
+			return known, false
 		}
-		if verdict := (&checked{history: history, certificate: *c}); place.CompareAndSwap(known, verdict) {
-			return verdict
+		if verdict := (&checked{done: make(chan struct{}), history: history, certificate: *c}); place.CompareAndSwap(known, verdict) {
+			return verdict, true
 		}
 	}
 }

@@ -29,8 +29,11 @@ type world struct {
 	rejected  int // by the router, as ErrFull
 	homes     []int
 	ticks     int
+	writes    int
 	logged    func(*tallyv1.Command) // if set, it is told of each copy as a voter commits it
+	tickLag   func() time.Duration   // if set, each tick comes that late
 	serial    uint64
+	process   *process // if set, it has the clock
 }
 
 type event struct {
@@ -47,6 +50,7 @@ type modelVoter struct {
 	perCommand        time.Duration // if set, it works through a queue, and is full when that reaches longestQueue
 	longestQueue      time.Duration
 	busyUntil         time.Time
+	falters           bool
 	expectsNothing    bool
 	credit            *int // nil for a voter of the second release
 
@@ -75,8 +79,21 @@ func newWorld(t *testing.T) *world {
 const far, near, second = 0, 1, 2 // the seats
 
 func (w *world) at(at time.Time, do func()) {
+	if w.process != nil {
+		w.process.at(at, func() { w.process.enter(w, do) })
+		return
+	}
 	i := sort.Search(len(w.events), func(i int) bool { return w.events[i].at.After(at) })
 	w.events = slices.Insert(w.events, i, event{at, do})
+}
+
+// wake is at for the client's own work, which in a crowd waits for a processor.
+func (w *world) wake(at time.Time, do func()) {
+	if w.process == nil {
+		w.at(at, do)
+	} else {
+		w.process.at(at, func() { w.process.schedule(w, do) })
+	}
 }
 
 func (w *world) after(d time.Duration, do func()) { w.at(w.now.Add(d), do) }
@@ -95,20 +112,34 @@ func (w *world) run(d time.Duration) {
 // carryOut does what Client.update does.
 func (w *world) carryOut() {
 	for seat, route := range w.router.routes {
-		for request := route.takeOutput(); request != nil; request = route.takeOutput() {
+		for route.hasOutput() {
+			request := new(tallyv1.SubmitStreamRequest)
+			route.takeOutput(request)
 			w.deliver(seat, request)
+			w.writes++
 		}
 	}
 	if home := w.router.home.seat; len(w.homes) == 0 || w.homes[len(w.homes)-1] != home {
 		w.homes = append(w.homes, home)
 	}
-	if due := w.router.nextTick(w.now); due.Before(w.due) {
+	if due := w.router.moveTick(w.due, w.now); !due.Equal(w.due) {
 		w.due = due
-		w.at(due, func() {
+		at := due
+		if w.tickLag != nil {
+			at = due.Add(w.tickLag())
+		}
+		tick := func() {
 			if w.due.Equal(due) {
 				w.due = due.Add(time.Hour)
 				w.ticks++
 				report(w.router.tick(w.now, w.now.Sub(due)))
+			}
+		}
+		w.at(at, func() {
+			if w.process == nil {
+				tick()
+			} else if w.due.Equal(due) { // A timer that was moved costs nothing.
+				w.wake(at, tick)
 			}
 		})
 	}
@@ -127,7 +158,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 	reply := func(at time.Time, do func()) {
 		arrive := func() {
 			if v.connection == connection {
-				route.heard, route.leader = w.now, uint32(w.leader+1)
+				route.heard, route.leader, route.falters = w.now, uint32(w.leader+1), v.falters
 				if v.credit != nil {
 					w.router.granted(route, *v.credit, w.now)
 				}
@@ -135,7 +166,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 				w.router.drain(w.now)
 			}
 		}
-		w.at(at, func() { w.at(later(w.now, v.pausedUntil).Add(v.roundTrip/2), arrive) })
+		w.at(at, func() { w.wake(later(w.now, v.pausedUntil).Add(v.roundTrip/2), arrive) })
 	}
 	if request.GetPing() {
 		v.pings++

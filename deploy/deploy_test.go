@@ -139,7 +139,7 @@ func TestPrometheusScrapesAClusterAndEveryPanelHasData(t *testing.T) {
 func TestSystemdAcceptsTheUnits(t *testing.T) {
 	self, err := os.Executable()
 	testkit.Must(t, err)
-	for _, name := range []string{"tally-voter.service", "tally-learner.service", "tally-notary.service"} {
+	for _, name := range []string{"tally-voter.service", "tally-learner.service", "tally-notary.service", "tally-branch.service"} {
 		path := filepath.Join(t.TempDir(), name)
 		testkit.Must(t, os.WriteFile(path, []byte(strings.ReplaceAll(read(t, "systemd/"+name), "/usr/local/bin/tally", self)), 0o644))
 		// An unknown setting is only a warning, which names the unit.

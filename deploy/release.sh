@@ -18,7 +18,8 @@ for target in "${targets[@]}"; do
   name=tally-$version-$target
   mkdir "$stage/$name"
   CGO_ENABLED=0 GOOS=${target%-*} GOARCH=${target#*-} go build -trimpath -o "$stage/$name/" ./cmd/tally
-  git ls-files -z README.md CHANGELOG.md docs deploy proto examples ':!deploy/*.go' ':!deploy/release.sh' | xargs -0 cp --parents --target-directory "$stage/$name"
+  # The pages link into the source, and the clients are built from it.
+  git ls-files -z ':!internal/*/testdata/*' | xargs -0 cp --parents --target-directory "$stage/$name"
   # Windows has had its own tar since version 10.
   tar --directory "$stage" --sort=name --owner=0 --group=0 --numeric-owner --mode=go=rX \
     --mtime="@$date" --create "$name" | gzip --no-name >"$out/$name.tar.gz"

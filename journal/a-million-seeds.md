@@ -87,3 +87,12 @@ No seed of these failed. Hedging and leading changed between the commits, so no 
 
 At the earlier rate of one in 18,000, `sitting` would have failed about 55 times. `any` had failed three times in a million, so its count says less.
 At 9502ec8 one run of `tally-sim plant` caught all 58 planted bugs.
+
+## A seed that never ends
+`tally-sim replay --faults notarised-sitting --seed 730034295` breaks liveness. Voter c's memory is put back to before the first certificate, its notary is restored, and it is killed.
+After the second membership all three voters are proven, and decide and sign the same chain, but none ever makes a certificate. No fork shows.
+The uncertified chain grows and each event walks it, so the run did not reach its limit of ten simulated seconds in half an hour, and the batch of 100,000 seeds gave no verdict.
+We first took it for a slow machine, and then suspected the bound on waiting signatures, which is far too large to matter.
+The three sign different tails for that chain, of 23, 25 and 26 entries. A cut names batches by their numbers, and a reverted voter fills the same numbers again.
+With two versions, two voters still agree. With three mixtures of old and new batches no two do, and nothing makes one give way.
+The cure is probably for a cut to name its batches' contents. That changes the protocol, and is not built.

@@ -60,3 +60,20 @@ The suite takes about 25 CPU-minutes. No package has more than a tenth of that, 
 **Ten runs on four busy cores.** At 01864f2, ten runs of `go test ./...` went side by side on VMs, each on four cores beside two spinning processes, with a cold cache and a real disk.
 They took 13 to 20 minutes. None was clean. The registry example failed in each, since those VMs had no module proxy and our copy of the modules lacked one that it needs.
 In two, SeaweedFS found a port taken: those hosts hand out ports from 16,384, and the test took its own from 20,000. It now takes them from 14,000. Nothing else failed.
+
+## Pauses and delays in the client, the nodes and the feed
+
+The tests of those packages were repeated in three ways: with their processes stopped at random for up to 1.5 s; on a build of Go's runtime that sleeps
+for up to 0.1 s at rarely reached locks, channel operations and `go` statements; and, for the feed, with both on one core beside eight busy loops.
+
+| Failure | How often | Cause | Change |
+|---|---|---|---|
+| `TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll` | In three runs of the suite | The product's. A first page counted as progress only with the seek after it, so a stream could give up on a node that was answering. The test also needed a quick node. | Each page and each seek counts. The test's reader has the suite's patience. |
+| Three tests of the feed that open a source | 7 of 8 on the one core | The tests'. They only need a source, but opened it within the product's 2 s. | They allow two minutes. |
+| `TestALearnerThatComesLateTakesOverFromTheVoters`, `TestVotersServeNoneOfAWideGapThatALearnerHolds` | 3 of 8 there, and 1 of 6 on eight cores | The tests'. A voter leaves a learner that is too slow for a second, as it should. | They run in simulated time over pipes, as does the third of their kind. Each fails with its own planted fault. |
+| Two tests of the `Fetcher` | 8 of 8 on the one core, once those were mended | The tests'. It gives a node 2 s to answer. | All three of its tests run in simulated time. |
+| `TestAFullIDWindowStopsOnlyNewCommands` | Not seen; found by reading | It needed a refusal within 1 s, and its checks within 9 s. | 5 s and 26 s. |
+| A proved read behind a barrier, at a new learner | 1 of 120 clusters | It came while five clusters were slow in the same seconds, so most likely the host's. A node waits 5 s, and a single read is not repeated. | None. Such a stall still fails any test that makes one read. |
+
+**Fuzzing.** 15 times CI's inputs, and then 15 s for each target, found nothing. `FuzzSpoiledObjects` takes 45 ms an input, and got about 20 minutes instead.
+By Go's source, "context deadline exceeded" needs a limit of time, and CI gives a count. Go does fail an input that takes 10 s.

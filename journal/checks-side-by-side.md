@@ -52,5 +52,5 @@ A model that wrote none of these changes read them, and found three looser than 
 
 The host withheld half of the processors. `TestAFileGoesOnWhileOneResponseIsArriving` failed again, so load alone was the wrong diagnosis. The batch's first read passes a barrier
 at one node and then asks two voters, and both rounds of handshakes had to fit in one patience. They are now two steps.
-`TestALearnerFindsTheOneHolderInALargeRosterBeforeItTakesASnapshot` failed too: the learner took a snapshot. That looks like the known issue of a holder that is slow to answer, but was not traced.
+`TestALearnerFindsTheOneHolderInALargeRosterBeforeItTakesASnapshot` failed too: the learner took a snapshot. That looks like the known issue of a holder that is slow to answer, and [so it was](bugs/heralds-1.md).
 Those two packages now run with the machine to themselves.

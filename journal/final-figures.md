@@ -127,3 +127,17 @@ the last column is the CPU seconds for which the VM waited during each run. 0aa3
 In memory the fixes cost `steady` nothing that these runs can show. On a disk a voter's second sync costs about 2 ms. With 400 learners on a calm host they cost about 2 ms at p99, and more in the tails:
 p99.9 was 77, 70 and 76 against 74, 44 and 42, and the learners' p99 staleness 4,360, 543 and 738 against 925, 736 and 559. On a busy host, at a like wait, p99 was 93 to 126 against 66.
 Every learner caught up, and no answer was wrong.
+
+## bae9245d beside the releases
+
+`steady` cut to 15 s, each build under its own lab, with data in memory. Each pair of rows took turns on one VM.
+
+| build | p50 | p99 | voter a, CPU s |
+|---|---|---|---|
+| 536a348 | 17.1, 16.4, 16.2 | 30.7, 28.1, 27.9 | 33, 27, 27 |
+| bae9245d | 30.9, 19.7, 19.2 | 83.7, 35.1, 33.4 | 30, 37, 38 |
+| 9981875a | 18.8, 33.7, 21.1 | 37.0, 116, 37.6 | 32, 27, 32 |
+| bae9245d | 20.5, 44.1, 23.6 | 35.7, 140, 40.5 | 37, 29, 34 |
+
+With no fault, this build is slower than both: by about 3 at the median and 6 at p99 than 536a348, and by about 2 at the median than 9981875a.
+Only it has notaries and confirmed results, which [cost about that](confirmed-results.md#the-second-measurement).

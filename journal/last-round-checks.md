@@ -1,4 +1,4 @@
-# The checks of the last round
+# Checking the fixes to 9bca2f6
 
 What the checker and the lab had missed, what was added, and what they showed of the fixed code. A model wrote the changes and made the runs,
 on four cores of a busy machine, while other fixes were landing: the builds range from 6e7f843 to bde35ed.

@@ -28,5 +28,7 @@ Beside the kernel's TCP it took 76% and left 20%; with the 5 ms queue it took 29
 - **Use the kernel's time of arrival.** A receiver that waits for a processor would otherwise look like a queue.
 - Parity needs a controller of its own. On a link 10% wider than the data, parity alone fills the queue, and cutting the window would then delay data. So a standing queue halves parity first.
   A longer route looks the same, which cost a median of 21 ms at 1% loss until parity got a floor of twelve times the loss.
+- **A wait for the pace counts as a full window.** After one slowdown, bursts that fitted in the window kept the limit from being forgotten, and never made it grow. They went without parity for good.
+  It showed as a test with real packets that timed out in about one run of a hundred on a busy machine.
 
 Starting at 1 Gbit/s is a choice for the commands' sake. Slow start from ten packets would cost the first commands after a quiet spell five round trips.

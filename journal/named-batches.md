@@ -81,8 +81,9 @@ A cluster that began under version 4 reads nothing until an owner's bound has fo
 Its first limit listed 100,000 of a file's 149,999 paid lines, and taking those out would have paid the others again. A search that has found a line now goes further back by twice the file's length, and says if it still has not reached the end.
 Pages of 1,000 movements made the run's last question time out on a slow line, so they start at 100 and grow while they are quick.
 
-One difference is left. Where 9981875a could read neither account's history to its end, it asked for `--new`. Now the run goes on. Such a payment cannot be told from none,
-and a stop would come for every file of that owner, for good: every script then gave `--new`, which read less than this does. For the same reason the archive gets a time and no more. Leaving it out was the first try, and paid a line twice once the voters had pruned.
+Where 9981875a could read neither account's history to its end, it asked for `--new` for a line without a reference. At first we let such a run go on, reasoning that the stop would come for every file of that owner, and that every script would then give `--again`.
+But that paid twice where the release had asked. The run now stops, and names a `--waive-before` at the first noted payment. After an upgrade that index never moves, so a script can keep it and lose no later protection.
+An owner whose bound keeps forgetting payments must give references, raise the bound, or answer for each file. The archive gets a time and no more. Leaving it out was the first try, and paid a line twice once the voters had pruned.
 The price is 3.3 s before each new file from an account with over 100,000 movements, on a host with a load of 200, and up to 5 s for the archive.
 
 A spreadsheet's `417` for `000417` was at first stopped only by the chain, so under another name the file was paid again. Making the two one reference would turn another supplier's `417` into `reference_reused`,

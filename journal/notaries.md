@@ -110,10 +110,36 @@ Each change that was made to the models after a failure was checked.
 - **One chain may give two tails after a revert, and `notarised-sitting` reverts only to images that the notary has passed.** These leave out a real stall of the product, which `docs/promises.md` lists as a limit. `notarised-any` still demands one history there.
 
 Reading the rule that passes over a lost journal found no fault. But its only test was one seed, which any change of the schedule would have emptied, and nothing tested that the journal is kept. Each half now has a scripted test and a planted bug.
-Two narrow gaps were seen by reading, and not reproduced. A reverted voter whose notary has been emptied knows of no loss, so it still uses its journal, and might stop the log.
-And a lost voter that answers in a slot again journals a record without its old vote, which hides that vote from a successor.
+One narrow gap was seen by reading, and not reproduced. A reverted voter whose notary has been emptied knows of no loss, so it still uses its journal, and might stop the log.
 
 All 23 planted bugs of R16 and R17 are caught. So are 71 of the other 72, with at most 6,000 seeds each. Those seeds miss "sign votes while unproven". The same edit is planted a second time, and a unit test catches that.
+
+## Three gaps that were left
+
+Each has a test that failed first, and a planted bug.
+
+**A successor could start twice.** Its voters' keys had no record, so each start on an unused folder opened a fresh one. After three such restores, a false `tally resume` succeeded.
+
+| Option | Verdict |
+|---|---|
+| `found` binds the keys, as `init` does | It makes only the new voters' notaries. Three survivors would stay unbound, and two bound keys would start with no roll call |
+| `join` calls each survivor's notary | The procedure has every node stopped then |
+| One first record for each voter and cluster | A start on an empty mount would use it up, and the true disk would count as lost |
+| **The first record is named after the voter's key in the genesis** | Every copy asks for the same one, and a used record refuses to open. The listed key stays unbound, so the roll call stays |
+
+Two wider rules were tried first: naming every record after the one before, and every disk's first record after its oldest key. They would also find out a disk from before its notary came.
+But a stale copy can then take that name first, and the simulator saw true disks refused (seeds 170 and 579). Before a successor's first start no copy is stale.
+
+**A lost voter hid its own vote.** It passes over its journal, answers again from a blank recorder, and that record replaced the one with its vote when a successor replayed both. A successor then found 0 of 4 votes.
+That could lose an entry with a receipt, though only once both its signers had lost data, which the promises allow. But the bytes were there, so a replay now keeps a vote that a later record lacks.
+
+**Two replaced notaries vouched for copies of their voters,** and a restored third voter joined their start.
+
+- The first idea was for the third notary to hold its voter's last certified slot. But that voter can answer under the permit and die before it sees any certificate, while the other two go on.
+- What it must do before any quorum is take the permit. So its notary records that epoch, and a voter that is not vouched for joins no unattended start up to there.
+- Recording every permit, or every one that came before the peers' first status, stopped 3 of the simulator's first 67 seeds: a needless resume and then one loss left the voters waiting for an operator. So the permit itself says who is vouched for.
+
+Memory snapshots of the two voters remain a limit, and no rule can end it. They and their old notaries get the very messages that they would if the outage had just ended with the third voter down, and the log must go on then.
 
 ## What stays
 

@@ -54,7 +54,8 @@ Now a check's error stands until the next, and the pause grows while nothing cha
 | A learner, likewise | as a voter, by the code | 15 |
 | A voter, in the second idle hour | 2,592 | 80 |
 
-Reading only the end of each head would also have cut the idle cost, but notices less damage. It was not built.
+That bounded requests and not bytes. By calculation, a large idle archive still cost 5 GB a day or more in listings, and a small one a whole head every five seconds at first.
+So on a server an idle check now waits as long as its listings take at 1,200 bytes a second, and reads only a head's end but once an hour. The price is that an idle archive of over 230 million entries is no longer listed in eight hours.
 
 ## The age of a gap
 

@@ -1,9 +1,9 @@
 # A verdict for each promise, at 9bca2f6
 
-A model tester of the core wrote this. Rows B are the promises of the project's brief, and rows D those of the docs at that commit. Its own harnesses are not in the project.
+A model tester of the core wrote this. Rows B are the promises that the project set out to keep, and rows D those of the docs at that commit. Its own harnesses are not in the project.
 
 "Held" means that my records tested the row and found nothing, and that I know of no bug against it. A bug in **bold** showed on real processes in my runs today.
-The other bugs are taken from the known list or from this round's other testers, and I did not run them. Where a bug's notes name no row, the match is my reading of its summary.
+The other bugs are taken from the known list or from the other testers, and I did not run them. Where a bug's notes name no row, the match is my reading of its summary.
 
 | run | what it was |
 |---|---|

@@ -24,7 +24,7 @@ The recorded runs use the earlier testers' recorder and its judge, with my addit
 | I | Five million ids in the window, a voter that returns, two wipes and a restart of all | passed |
 | X | Short scripts for single promises (`harness/small.py`, `misc.py`, `misc2.py`, `misc3.py`) | as in the rows |
 | K | `tally-check --seed 66`, the project's own, on the `lab` build: 72 faults, an old cluster and a successor | passed |
-| F | 25 scripts of this round's earlier finds | 22 right; third-3 and fourth-2 show; payments-5 could not be set up |
+| F | 25 scripts of earlier finds | 22 right; third-3 and fourth-2 show; payments-5 could not be set up |
 | O | The project's own tests of open bugs. Most are Go tests and not separate processes | 28 run; 27 show their bug, and K25 did not |
 
 | id | verdict | evidence |

@@ -38,3 +38,11 @@ nothing. Now the payer can pull back only from the name that pulled.
 The last release's command treats a result that it cannot parse as no refusal, and exits 0. A new code on a plain transfer, such as `frozen`,
 would have told an old script that it had paid. So plain commands keep the nine old codes, at the price of `invalid` for two assets.
 Sending plain transfers in the new encoding was rejected too: the bytes would change at the switch, and a resend under the same id would clash.
+
+## A refused resend
+`Book` said that after an unknown outcome a referenced command is safe to book again. It is paid at most once, but the resend had a new id. It could be refused for an overdraft,
+and the first try, held up on its way, be booked once money had come in. Each answer was true of its own entry, yet a bank would have told its customer that the payment had failed.
+We found it by reading, and `TestARefusalIsFinalOnlyForItsOwnID` shows it. The command line and `Submit` always said to keep the id.
+1. A refusal takes the reference. Then no refused payment could be tried again, and anybody could fill the window with refusals.
+2. The client remembers the ids of unknown outcomes by their contents. That fails after a crash, which is when it is needed, and its memory has no bound.
+3. `BookAs` takes the id, so both tries are one entry with one outcome. Built. A program that has lost the id must let the deduplication window pass before it believes a refusal.

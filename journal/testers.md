@@ -157,7 +157,7 @@ At 5aa2dd7, the last change to the product:
   It had just taken a snapshot, and the log stood. The load average was about 400, and the checker itself stalled for 6 s. Five reruns of that seed passed, and the cause is not known.
 - The recorder ran twice with `-strict`. Seed 4701 passed. Seed 4702 reported four answers of `FindReference`, where its judge is behind rules 3, and nothing else.
   Two said `booked`, truly, of a hold that was still open. Two said `unknown` for another date than the booking's, at or below the name's floor. Its matrix last ran at a9d1ca2.
-- The brief's three failures ran together, alone on 32 cores: `herd-one-machine` for 80 s, with a backup of voter a at 2 s and its restore at 32 s, as the 400 learners were catching up across the swap.
+- The main job's three failures ran together, alone on 32 cores: `herd-one-machine` for 80 s, with a backup of voter a at 2 s and its restore at 32 s, as the 400 learners were catching up across the swap.
   All caught up, all 160,469 commands were saved, and every check held. p99 was 42 ms, but 82 ms during the catch-up, and a fifth of the reads got no answer.
 
 `TestAPowerCutWaitsForTheOperatorAndLosesNothing` and `TestTheOnlyHeadsWordKeepsNoRangeFromAnotherLearner` each failed once at a load average of over 400 on 32 cores, and a model repeated that by freezing their processes.

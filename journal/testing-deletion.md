@@ -27,10 +27,19 @@ Each has a test that failed before the fix.
 - **1,000 packs,** with two pairs of heads lost, one across pack 256, and then all three voters wiped in turn: the packs on both sides of each gap were served.
 - **Audits** of a busy node's folder were sound (17 of 17). Every change to a pack or a seal was found.
 
+## What was left at first
+
+Four doubts remained. Three were losses, and the fourth hid one. Each fix has a test that failed before it.
+
+| Doubt | Verdict |
+|---|---|
+| Both other voters have damage that neither has found | A loss: `restore` deleted the only sound copy, and `release` and `replace` let it go. Calling the second voter the margin was wrong, since a copied folder shares its damage. Now the voters read the range, past the cache, for half of their time. That can take hours, as reading the archive already does. Trusting a recent scrub was rejected: at 8 MB/s it never covers a busy log. A voter of the last release cannot be asked, and its word still counts. |
+| The other voters lack the pack roots | A loss, with two heads gone. Each now checks its files against its own trees, copies what it can, and names its holes. The disk is kept if it knows more. |
+| A folder archive lies on the disk that is to go | A loss. It is now refused if it is on the data folder's file system. That alone would refuse every cluster on one machine, so where another voter's data is there too, only an archive within the data folder is. A file system's own id was no use, since clones of an image share it. |
+| A learner on an abandoned history writes a pack | No rule prevents that: until the successor has written something there, the learner sees only an outage, in which its copy may be the last. Parts are named by their bytes, and an intact head is never replaced. But **it replaced the successor's seal** of an inherited pack, which it took for damage. An intact seal of an unknown cluster is now a conflict. |
+
 ## What is left
 
-- Damage that both other voters have, and neither has found, does not stop a release. Having them read their logs would cost hours of a live voter's disk for each release. The second voter is the margin.
-- `release` does not ask whether the other voters have the pack roots, or whether a folder archive lies on the very disk that is to go.
 - It never ran on more than one group of 16.7 million entries, or on a real S3 server.
 - A thin learner that is killed just after it rejoins past a given-up pack may have deleted the log that the late join needs. Its alarm names the remedy. This was read, and not run.
 

@@ -8,7 +8,7 @@ A power cut here kills the processes and voids their marks, and drops no writes.
 
 | finding | how it showed | what was done |
 |---|---|---|
-| **A fork.** Two notaries were cut off, replaced with `tally resume --notary`, and revoked. They came back, heard of that, and went on answering. Copies of the three voters from the outage then began a second history, with no operator. | A second history gave a receipt. | A notary that knows itself revoked answers nobody. One that never hears of it cannot be told from one whose outage has just ended, so that is now a stated limit. |
+| **A fork.** Two notaries were cut off, replaced with `tally resume --notary`, and revoked. They came back, heard of that, and went on answering. Copies of the three voters from the outage then began a second history, with no operator. | A second history gave a receipt. | A notary that knows itself revoked answers nobody. One that never hears of it cannot be told from one whose outage has just ended, so [the third notary remembers the resume](notaries.md#three-gaps-that-were-left). |
 | A voter that crashed between its new key and its first mark went on under the old key, with the new notary's record. Its old notary would still have agreed with a snapshot, and nothing vouched for the key. | By reading, and then by putting back the mark alone. | A start gives up a key that is bound to another record than the one that it asked. |
 | Three `tally notary replace` at once stopped the log until a resume. Each saw the other two voting. | Both times that it was tried. | The log hands out a turn. |
 | `tally notary replace b` just after the death of a's notary stopped the log. The guard counted a's syncs, which go on without a notary. | At the first try. | The count is of syncs that the notary has recorded too. `tally replace` and `status --wait` use the same count. |
@@ -31,9 +31,6 @@ The alarm `voter_unproven` names the second way, and a plain `tally resume` the 
 
 ## What stays open
 
-- **A successor's first start is not limited to one.** All three voters were put back to their folders from before it, and a false word with no witness began a second history. `found` binds no key to a record, as `init` does.
-  To bind them would also let a successor start with no roll call, which needs a decision of its own. It is among the limits, with the disks from before a notary was installed.
-- A notary's record says nothing of the log. If it held the last certified slot, the third notary could veto the fork above, even while the two old ones know of no revocation.
 - A copy of a stopped voter that reaches its notary becomes the true disk. Copies of three paused voters ran for 15 s, and all three originals then counted as lost. That is the rule at work, and the manual now warns of it.
 - A wiped voter whose settings name a replaced notary that still runs is readmitted under that one, and then again under the right one.
 

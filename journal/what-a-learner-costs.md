@@ -71,3 +71,44 @@ Shorter leaves and salts for results would save 2%, which does not pay for chang
 What is left to gain is in the number of blocks. With two learners there are 350 a second, and messages, wake-ups and signatures are nearly half of a learner's cost. From forty learners on there are 62.
 
 An idle learner at the head of its stripes takes 1.2% of a core, nearly all in waking threads. Putting its periodic checks on common instants saved a sixth of its context switches, and no time that we could measure.
+
+## With confirmed results
+
+The target is 0.5 core. **It is missed, and nothing that was tried here moved it.**
+
+Four learners followed 40,000 commands/s on ten million accounts, with 100 reads a second each and files in memory. The voters gathered blocks for 16 ms, as they do for 400 learners.
+This is `perf` on one that had two processors, at ce99b1b9 on a busy host, in thousandths of a core. The learners took 0.64 to 0.73 in that run, and up to 0.99 in others.
+
+| work | |
+|---|---|
+| reading the stripes, and writing one | 48 and 44 |
+| hashing the entries | 38 |
+| writing the log | 35 |
+| **so a copy of the log needs** | **165** |
+| applying | 82 |
+| the state hash, and saving it | 80 and 12 |
+| reads | 41 |
+| hashing results, changed rows and owners' chains | 39, 34 and 17 |
+| the index and checksums | 34 |
+| hashing the chunks, and joining them | 32 and 11 |
+| signatures | 30 |
+| Go's monitor thread, scheduler and collector | 47 |
+| the rest | 3 |
+| **all** | **627** |
+
+A quarter is the roofline, and another quarter is proofs of the state. Without AVX-512 a learner took 1.01 core, beside one with it that took 0.84.
+On two processors that the host also gave to others, learners fell up to 4.7 s behind in two runs of four, so keeping up on two is not shown.
+
+| tried, and not kept | result |
+|---|---|
+| A timer slack of 0.4 ms, again. With 32 processors in view the monitor thread took 0.06 core, which looked like an easy gain. | On two it takes 0.02. Side by side: 0.97 and 0.93 core with it, against 0.99 and 0.92. |
+| A pool of the chunks' frames, again | Reading took 0.048 core with it and without. |
+| Direct writes | `dd` of 500 MiB took 0.17 and 0.21 s of CPU, against 0.14 and 0.15 through the page cache. |
+
+| not built | at most |
+|---|---|
+| Hashing a block's sixteen chunks at once, which means taking back a false one that was counted | 0.015 core, and only with AVX-512 |
+| Hashing the state at every second checkpoint | 0.025, for older and longer proofs |
+| Salts of results by AES, under rules 4 | 0.01 |
+
+All three together leave over 0.55. Reaching 0.5 probably means that a learner proves less, such as one that hashes its tables only while it is read from.

@@ -14,7 +14,7 @@ func (a *account) balance() int64 { return a.row.i64(accountBalanceAt) }
 func (a *account) view() Account  { return viewAccount(a.row, *a.terms, a.extras) }
 
 func (b *book) find(number uint64) (account, bool) {
-	at, open := b.index.find(number)
+	at, open := b.slotOf(number)
 	if !open {
 		return account{}, false
 	}
@@ -37,7 +37,7 @@ func (b *book) post(a *account, change int64) (previous uint64) {
 	previous, balance := r.u64(changedAt), a.balance()+change
 	r.setU64(changedAt, b.step.Index)
 	r.setI64(accountBalanceAt, balance)
-	b.step.Lines = append(b.step.Lines, machine.Line{Account: r.u64(keyAt), Previous: previous, Change: change, Balance: balance, Held: a.held})
+	b.addLine(r.slot(accountTermsAt), machine.Line{Account: r.u64(keyAt), Previous: previous, Change: change, Balance: balance, Held: a.held})
 	return previous
 }
 

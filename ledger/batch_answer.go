@@ -1,10 +1,12 @@
 package ledger
 
 import (
+	"iter"
 	"math"
 	"sort"
 
 	"tally/internal/base/wire"
+	"tally/internal/references"
 )
 
 func (b *book) batchState(owner, batch string, file Digest) BatchState {
@@ -66,17 +68,32 @@ func (b *book) answerBookedLines(owner, batch string, skip uint32) []byte {
 	return w
 }
 
-func (b *book) answerOverlap(owner, batch string, r *wire.Reader) []byte {
+// overlapLines yields the lines of an OverlapQuery, and nil for one that is not valid.
+func overlapLines(r *wire.Reader) iter.Seq[Command] {
+	return func(yield func(Command) bool) {
+		for lines, size := 0, r.Len(); r.Len() > 0 && r.Err() == nil; lines++ {
+			if lines == MaxLinesQuery || size-r.Len() >= maxOverlapQuery {
+				r.Fail("it asks about too many lines")
+				return
+			}
+			line := readInner(r, r.U8())
+			if r.Err() != nil || line.check() != nil {
+				line = nil
+			}
+			if !yield(line) {
+				return
+			}
+		}
+	}
+}
+
+func (b *book) answerOverlap(s *references.Search, owner, batch string, r *wire.Reader) []byte {
 	n, x, hasher := b.namesByText[owner], b.batchesByName[batchKey{owner, batch}], b.hasher
 	var w wire.Writer
-	for lines, size := 0, r.Len(); r.Len() > 0 && r.Err() == nil; lines++ {
-		if lines == MaxLinesQuery || size-r.Len() >= maxOverlapQuery {
-			r.Fail("it asks about too many lines")
-			return nil
-		}
+	for line := range overlapLines(r) {
 		var entry uint64
-		if line := readInner(r, r.U8()); r.Err() == nil && n != nil && line.check() == nil {
-			entry = max(b.equalPayment(&hasher, n, x, line), b.unnotedSpelling(n, line))
+		if line != nil && n != nil {
+			entry = max(b.equalPayment(&hasher, s, n, x, line), b.unnotedSpelling(s, n, line))
 		}
 		w.U64(entry)
 	}

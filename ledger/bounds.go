@@ -9,31 +9,36 @@ const (
 	boundMandates // on a name's accounts
 	boundFiles    // and batches
 	boundRanges
-	boundReferences // that are dated
+	boundReferences // that are dated; see [book.divideReferences]
 	boundAllAccounts
 	boundUndated
 	boundOpenLines
 	boundClosedLines
 	boundPayments // by hand
 	boundDated    // references, remembered or spent
+	boundRecent   // dated references in the window, once there are runs
 
 	boundCount
 	boundsOfNames = boundReferences // those before this are counted for each name
 )
 
 var boundNames = [boundCount]string{
-	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments", "dated",
+	"accounts", "holds", "mandates", "files", "ranges", "references", "all_accounts", "undated", "open_lines", "closed_lines", "payments", "dated", "recent_references",
 }
 
 type bounds [boundCount]uint64
 
-var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 26}
+var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 26, 1 << 22}
 
-func readBounds(logged map[string]uint64) bounds {
+func readBounds(logged map[string]uint64, version uint64) bounds {
 	b := defaultBounds
 	for i, name := range boundNames {
+		most := uint64(MaxRecords)
+		if version >= 6 && bound(i) == boundAllAccounts {
+			most, b[i] = MaxAccounts, MaxAccounts
+		}
 		if value, set := logged[name]; set {
-			b[i] = min(value, MaxRecords)
+			b[i] = min(value, most)
 		}
 	}
 	return b

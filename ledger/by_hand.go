@@ -41,7 +41,7 @@ func (b *book) findByHand(n *name, key Digest) uint64 {
 
 // enterByHand brings the index up to date with an owner's rows.
 func (b *book) enterByHand(n *name) {
-	for count := len(n.byHand.blocks)*blockRows - b.roomIn(&n.byHand); n.entered < count; {
+	for count := len(n.byHand.blocks)*blockRows - n.byHand.room(); n.entered < count; {
 		first := n.byHand.blocks[n.entered/blockRows]*blockRows + slot(n.entered%blockRows)
 		rows := min(blockRows-n.entered%blockRows, count-n.entered)
 		b.byHand.slots.prefetch(first, slot(rows))

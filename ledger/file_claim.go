@@ -47,7 +47,7 @@ func NameOwner(command []byte, submitter string) []byte {
 
 // openClaim keeps the two ways of sending files apart, since neither can see the other's lines.
 func (b *book) openClaim(submitter string, o Open) Result {
-	if b.nameRow(submitter).u32(nameRoundsAt) != 0 && !b.index.overlaps(o.Account, o.Account) {
+	if b.nameRow(submitter).u32(nameRoundsAt) != 0 && !b.anyOpen(o.Account, o.Account) {
 		return Result{Code: Denied}
 	}
 	result := b.open(submitter, o)

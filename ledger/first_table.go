@@ -9,7 +9,7 @@ import (
 	"tally/machine"
 )
 
-// MaxRecords is the most accounts that a ledger can hold. Under rules 1 an account takes one record,
+// MaxRecords is the most accounts that a ledger can hold before version 6. Under rules 1 an account takes one record,
 // and each distinct owner's name takes one for every 30 bytes.
 const MaxRecords = 1 << 28
 

@@ -72,6 +72,25 @@ func FollowLine(account, index uint64, line machine.Line, command []byte) (Step,
 	return step, nil
 }
 
+// After gives the account as an entry of its history leaves it, but for the number and owner of a new one.
+// The step needs its command only if it opens the account or changes no balance.
+func (a Account) After(index uint64, line machine.Line, step Step) Account {
+	a.Last, a.Balance, a.Held = index, line.Balance, line.Held
+	switch plain, _ := Unwrap(step.Command); c := plain.(type) {
+	case Open:
+		if step.Opened {
+			a.Asset, a.Issuing = c.Asset, c.Issuing
+		}
+	case Limit:
+		a.Credit = c.Credit
+	case Freeze:
+		a.Frozen = c.Frozen
+	case Close:
+		a.Frozen, a.Closed = false, true
+	}
+	return a
+}
+
 // IsLegs says whether a command has several legs, which the owners of their accounts may not see.
 func IsLegs(command []byte) bool {
 	if !NeedsRules2(command) {

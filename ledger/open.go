@@ -13,7 +13,7 @@ func (b *book) open(submitter string, o Open) (result Result) {
 	switch {
 	case !privileged && (o.Issuing || count > 1 || t.owner != submitter):
 		return Result{Code: Denied}
-	case b.index.overlaps(o.Account, last):
+	case b.anyOpen(o.Account, last):
 		return Result{Code: Exists}
 	case !privileged && b.reservedForAnother(o.Account, submitter):
 		return Result{Code: Reserved}
@@ -39,12 +39,16 @@ func (b *book) open(submitter string, o Open) (result Result) {
 		b.count(b.name(submitter), boundAccounts, 1)
 	}
 	shared := b.internTerms(t)
-	b.index.add(o.Account, count, b.accounts.Len())
+	b.enter(span{o.Account, last, b.accounts.Len()})
 	for i := range count {
 		b.appendAccount(o.Account+i, b.step.Index, o.Amount, shared)
 	}
 	b.fillGap(o.Account, last)
-	b.step.Lines = append(b.step.Lines, machine.Line{Account: o.Account, More: o.Count - 1, Previous: b.step.Index, Change: o.Amount, Balance: o.Amount})
+	if b.version >= 6 {
+		b.addOwners()
+		b.countAccounts(shared, count)
+	}
+	b.addLine(shared, machine.Line{Account: o.Account, More: o.Count - 1, Previous: b.step.Index, Change: o.Amount, Balance: o.Amount})
 	return result
 }
 

@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"iter"
 	"math/bits"
 	"strings"
+
+	"tally/internal/references"
 )
 
 // A spreadsheet saves the reference 000417 as 417. They stay two references, but do not tell two equal payments apart.
@@ -37,16 +40,26 @@ type spelling struct {
 	same  bool   // it booked the line's very command and date
 }
 
-func (b *book) otherSpellings(n *name, text string, line Command) (found []spelling) {
-	if !isNumber(text) {
-		return nil
+// spellings yields the other texts of a number: the one without leading zeros, and those of the lengths whose bits are set.
+func spellings(text string, padded uint64) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if !isNumber(text) {
+			return
+		}
+		digits := Unpadded(text)
+		for lengths := (padded>>len(digits) | 1) << len(digits) &^ (1 << len(text)); lengths != 0; lengths &= lengths - 1 {
+			if !yield(strings.Repeat("0", bits.TrailingZeros64(lengths)-len(digits)) + digits) {
+				return
+			}
+		}
 	}
+}
+
+func (b *book) otherSpellings(s *references.Search, n *name, text string, line Command) (found []spelling) {
 	plain, reference := Unwrap(line)
-	digits := Unpadded(text)
-	lengths := (b.payer(n).u64(payerPaddedAt)>>len(digits) | 1) << len(digits) &^ (1 << len(text))
-	for ; lengths != 0; lengths &= lengths - 1 {
-		key := b.referenceKey(n.text, strings.Repeat("0", bits.TrailingZeros64(lengths)-len(digits))+digits)
-		if entry, booked, known := b.booking(key); known {
+	for twin := range spellings(text, b.payer(n).u64(payerPaddedAt)) {
+		key := b.referenceKey(n.text, twin)
+		if entry, booked, known := b.bookingIn(s, key); known {
 			contents, _ := hashContents(nil, key, reference, plain)
 			found = append(found, spelling{entry, contents == booked})
 		} else if b.isSpent(key) {

@@ -27,7 +27,16 @@ const (
 // list is the blocks of some payments, oldest first. Unless it is empty or an open batch's, it is in its owner's share of a pool.
 type list struct {
 	batch  slot // or noSlot
+	next   slot // after its last row. So adding one reads no block's row, which would miss the processor's cache.
 	blocks []slot
+}
+
+// room is how many more rows the last block takes.
+func (l *list) room() int {
+	if len(l.blocks) == 0 {
+		return 0
+	}
+	return int(-l.next % blockRows)
 }
 
 // The pools of payments that may be forgotten. They are apart so that a stream of transfers pushes out no file.
@@ -94,14 +103,13 @@ func (b *book) leave(n *name, in int, l *list) {
 
 // addPayment appends a row for this entry to the list of payments by hand, or to an open batch's.
 func (b *book) addPayment(n *name, l *list) (slot, row) {
-	added := b.roomIn(l) == 0
+	added := l.room() == 0
 	if added {
 		b.addPaymentBlock(n, l)
 	}
-	newest := l.blocks[len(l.blocks)-1]
-	block := row(b.paymentBlocks.Write(newest))
-	at := newest*blockRows + slot(block.u32(paymentBlockCountAt))
-	block.increment(paymentBlockCountAt)
+	at := l.next
+	l.next++
+	row(b.paymentBlocks.Write(at/blockRows)).setU32(paymentBlockCountAt, uint32(at%blockRows+1))
 	r := row(b.payments.Write(at))
 	r.setU64(paymentEntryAt, b.step.Index)
 	switch { // only now, since a rank reads the block's first entry
@@ -114,14 +122,6 @@ func (b *book) addPayment(n *name, l *list) (slot, row) {
 		b.resize(n, poolByHand, 1)
 	}
 	return at, r
-}
-
-// roomIn is how many more rows a list's last block takes.
-func (b *book) roomIn(l *list) int {
-	if len(l.blocks) == 0 {
-		return 0
-	}
-	return blockRows - int(row(b.paymentBlocks.Read(l.blocks[len(l.blocks)-1])).u32(paymentBlockCountAt))
 }
 
 func (b *book) addPaymentBlock(n *name, l *list) {
@@ -151,7 +151,7 @@ func (b *book) addPaymentBlock(n *name, l *list) {
 	for b.payments.Len() < (at+1)*blockRows {
 		b.payments.Append()
 	}
-	l.blocks = append(l.blocks, at)
+	l.blocks, l.next = append(l.blocks, at), at*blockRows
 }
 
 // forgetPayments drops the next block of an owner's share, and records that no line can be compared with it any more.
@@ -226,6 +226,9 @@ func (b *book) indexPayments() error {
 	order := func(at slot) uint64 { return row(b.paymentBlocks.Read(at)).u64(paymentBlockOrderAt) }
 	sortBlocks := func(l *list) {
 		slices.SortFunc(l.blocks, func(x, y slot) int { return cmp.Compare(order(x), order(y)) })
+		if n := len(l.blocks); n > 0 {
+			l.next = l.blocks[n-1]*blockRows + slot(row(b.paymentBlocks.Read(l.blocks[n-1])).u32(paymentBlockCountAt))
+		}
 	}
 	for _, n := range b.namesBySlot {
 		sortBlocks(&n.byHand)

@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"tally/internal/references"
 )
 
 // From version 4 on the ledger notes each payment under its owner, accounts and amount, so that one look-up tells
@@ -112,7 +114,7 @@ func (b *book) outside(at slot, batch *batch) uint64 {
 
 // equalPayment gives the newest entry outside a batch that made one of a line's payments, or zero. Where both have
 // references, those decide and the contents do not. So they do once the line's own reference is booked.
-func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Command) (entry uint64) {
+func (b *book) equalPayment(h *paymentHasher, s *references.Search, n *name, batch *batch, line Command) (entry uint64) {
 	plain, reference := b.asPaid(n.text, line)
 	if !MayRepeat(plain) {
 		return 0
@@ -133,7 +135,7 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 		}
 		return max(entry, b.findByHand(n, key))
 	}
-	spellings := b.otherSpellings(n, reference, line)
+	spellings := b.otherSpellings(s, n, reference, line)
 	var referenced uint64 // the newest of the payments that had a reference
 	for i := range payments {
 		key := h.key(n, &payments[i])
@@ -153,19 +155,28 @@ func (b *book) equalPayment(h *paymentHasher, n *name, batch *batch, line Comman
 			entry = max(entry, s.entry)
 		}
 	}
-	// Versions 2 and 3 remembered the lines of files among the references.
-	if entry == 0 && n.blockCount() > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0 {
-		entry, _, _ = b.booking(b.lineKey(n.text, ContentsOf(plain)))
+	if entry == 0 && b.hasOldLines(n) {
+		entry, _, _ = b.bookingIn(s, b.lineKey(n.text, ContentsOf(plain)))
 	}
-	return b.unlessBooked(n, line, entry)
+	return b.unlessBooked(s, n, line, entry)
 }
 
 // unlessBooked gives zero for an equal payment's entry once the line's own reference is booked, since that then decides.
-func (b *book) unlessBooked(n *name, line Command, entry uint64) uint64 {
+func (b *book) unlessBooked(s *references.Search, n *name, line Command, entry uint64) uint64 {
 	if _, own := Unwrap(line); entry != 0 && own.Text != "" {
-		if _, _, booked := b.booking(b.referenceKey(n.text, own.Text)); booked {
+		if _, _, booked := b.bookingIn(s, b.referenceKey(n.text, own.Text)); booked {
 			return 0
 		}
 	}
 	return entry
+}
+
+// hasOldLines says that a name may have lines of files among its references, where versions 2 and 3 remembered them.
+func (b *book) hasOldLines(n *name) bool {
+	return n.blockCount()+len(n.runs) > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0
+}
+
+// seesOldLine is [book.sees] for such a line. A line's other spellings are searched with its reference, which is checked when it is booked.
+func (b *book) seesOldLine(n *name, plain Command) bool {
+	return !b.hasOldLines(n) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
 }

@@ -7,22 +7,26 @@ import (
 	"tally/internal/base/wire"
 )
 
+const prefetchBatch = 64
+
 // Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
 // short, so that many of its reads are under way at once.
 func (l *Ledger) Prefetch(commands [][]byte) {
-	const batch = 64
-	var room [2 * batch]slot
-	for commands := range slices.Chunk(commands, batch) {
+	var room [2 * prefetchBatch]slot
+	var named [2 * prefetchBatch]uint64
+	for commands := range slices.Chunk(commands, prefetchBatch) {
 		var sum byte
 		for _, c := range commands {
 			if len(c) > 0 {
 				sum += c[0] + c[len(c)-1]
 			}
 		}
-		if l.book != nil {
-			l.book.accounts.Prefetch(l.book.index.appendSlots(room[:0], commands))
+		if numbers := appendNumbers(named[:0], commands); l.book != nil {
+			slots, read := l.book.appendSlots(room[:0], numbers)
+			l.book.accounts.Prefetch(slots)
+			sum += read
 		} else {
-			for _, at := range l.first.table.index.appendSlots(room[:0], commands) {
+			for _, at := range l.first.table.index.appendSlots(room[:0], numbers) {
 				sum += l.first.table.read(at)[0]
 			}
 		}
@@ -30,20 +34,73 @@ func (l *Ledger) Prefetch(commands [][]byte) {
 	}
 }
 
-// appendSlots appends those of the accounts that some commands name.
-func (x *index) appendSlots(slots []slot, commands [][]byte) []slot {
+// appendNumbers appends the accounts that some commands name.
+func appendNumbers(numbers []uint64, commands [][]byte) []uint64 {
 	for _, c := range commands {
-		leg := legOf(c)
-		if len(leg) < 16 {
-			continue
+		if leg := legOf(c); len(leg) >= 16 {
+			numbers = append(numbers, binary.BigEndian.Uint64(leg), binary.BigEndian.Uint64(leg[8:]))
 		}
-		for _, number := range [...]uint64{binary.BigEndian.Uint64(leg), binary.BigEndian.Uint64(leg[8:])} {
-			if at, open := x.find(number); open {
-				slots = append(slots, at)
-			}
+	}
+	return numbers
+}
+
+// appendSlots appends those of the accounts that are open.
+func (x *index) appendSlots(slots []slot, numbers []uint64) []slot {
+	for _, number := range numbers {
+		if at, open := x.find(number); open {
+			slots = append(slots, at)
 		}
 	}
 	return slots
+}
+
+// foreseen has the slots that Prefetch has found of late, each in the one place that its number gives it.
+// An account keeps its slot for good, so none goes stale. Queries run side by side, and only read it.
+type foreseen [1 << foreseenBits]struct {
+	number uint64
+	at     slot
+	used   bool
+}
+
+const foreseenBits = 10
+
+func foreseenPlace(number uint64) uint64 { return number * 0x9e3779b97f4a7c15 >> (64 - foreseenBits) }
+
+func (f *foreseen) find(number uint64) (slot, bool) {
+	place := &f[foreseenPlace(number)]
+	return place.at, place.used && place.number == number
+}
+
+func (f *foreseen) add(number uint64, at slot) {
+	place := &f[foreseenPlace(number)]
+	place.number, place.at, place.used = number, at, true
+}
+
+// appendSlots overwrites the numbers. It leaves out accounts that it has found of late, whose rows are in the cache already.
+func (b *book) appendSlots(slots []slot, numbers []uint64) (_ []slot, sum byte) {
+	if !b.listed() {
+		return b.index.appendSlots(slots, numbers), 0
+	}
+	var lists [2 * prefetchBatch]slot
+	sought := numbers[:0]
+	for _, number := range numbers {
+		if _, known := b.foreseen.find(number); !known {
+			lists[len(sought)], sought = b.listOf(number), append(sought, number)
+		}
+	}
+	const cacheLine = 64
+	for _, list := range lists[:len(sought)] {
+		for l, at := b.readList(list), 0; at < listWidth; at += cacheLine {
+			sum += l.row[at]
+		}
+	}
+	for i, number := range sought {
+		if at, open := b.readList(lists[i]).find(number); open {
+			slots = append(slots, at)
+			b.foreseen.add(number, at)
+		}
+	}
+	return slots, sum
 }
 
 // legOf skips to the two accounts of a transfer or a hold, through the line of a run and a reference. It is only a hint, so it checks nothing more.

@@ -8,6 +8,31 @@ const (
 	returnTotalAt = 16
 )
 
+// totalKey is the key of the row that stands beside a payment's in a run, with the total returned in place of the contents.
+// It has the same prefix, so a search finds both.
+func totalKey(key Digest) Digest {
+	key[len(key)-1] ^= 1
+	return key
+}
+
+// returnable gives the row of a payment's reference, or nil, and how much of it was returned.
+func (b *book) returnable(key Digest) (payment row, returned int64, inWindow bool) {
+	if at, known := b.referenceSlots.find(key); known {
+		if total, has := b.returnSlots[key]; has {
+			returned = row(b.returns.Read(total)).i64(returnTotalAt)
+		}
+		return b.references.Read(at), returned, true
+	}
+	f, found := b.runs.find(&b.runs.search, key)
+	if !found {
+		return nil, 0, false
+	}
+	if total, has := b.runs.find(&b.runs.search, totalKey(key)); has && total.Run == f.Run {
+		returned = row(total.Row[:]).i64(referenceContentsAt)
+	}
+	return f.Row[:], returned, false
+}
+
 // payBack believes the payment's fields because they hash to what its reference remembers.
 func (b *book) payBack(submitter string, r Return) Code {
 	p := r.Payment
@@ -22,21 +47,23 @@ func (b *book) payBack(submitter string, r Return) Code {
 		return Denied
 	}
 	key := b.referenceKey(p.Submitter, p.Reference.Text)
-	remembered, known := b.referenceSlots.find(key)
-	if !known || row(b.references.Read(remembered)).u64(referenceContentsAt) != b.contentsHash(key, p.Reference, p.transfer()) {
+	payment, returned, inWindow := b.returnable(key)
+	switch {
+	case payment == nil && !b.sees(&b.runs.search, p.Submitter, key):
+		return TooOld
+	case payment == nil || payment.u64(referenceContentsAt) != b.contentsHash(key, p.Reference, p.transfer()):
 		return NoPayment
-	}
-	at, returnedBefore := b.returnSlots[key]
-	var returned int64
-	if returnedBefore {
-		returned = row(b.returns.Read(at)).i64(returnTotalAt)
-	}
-	if r.Amount > p.Amount-returned {
+	case r.Amount > p.Amount-returned:
 		return OverLimit
 	}
 	if code := cmp.Or(checkRoute(&payee, &payer, ""), b.checkDebit(&payee, noSlot, r.Amount), b.checkCredit(&payer, r.Amount)); code != OK {
 		return code
 	}
+	if !inWindow { // A run never changes, so the payment comes back, and leaves again with its new total.
+		b.remember(b.name(p.Submitter), key, payment.u64(referenceContentsAt), blockDateAt, p.Reference.Date.UnixMilli()).
+			setU64(referenceEntryAt, payment.u64(referenceEntryAt))
+	}
+	at, returnedBefore := b.returnSlots[key]
 	if !returnedBefore {
 		at, _ = b.returns.Add()
 		b.returnSlots[key] = at

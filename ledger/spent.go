@@ -70,9 +70,10 @@ func (b *book) beginSpending() {
 }
 
 // spendReference comes before a reference's row is erased.
+// PORT: also when it moves to a run, since runs are forgotten whole. So the bound dated, and not the runs, limits how many are booked.
 func (b *book) spendReference(n *name, at slot) {
 	key := Digest(b.references.Read(at))
-	if b.version < 5 || key == (Digest{}) {
+	if b.version < 5 || key == (Digest{}) || b.version >= 6 && b.isSpent(key) { // A return brings its payment back from a run.
 		return
 	} else if b.bounds[boundDated] == 0 {
 		b.loseKeys(n, row(b.references.Read(at)).u64(referenceEntryAt))

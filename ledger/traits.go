@@ -17,6 +17,8 @@ func (*Ledger) Bounds() map[string]uint64 {
 	for b, name := range boundNames {
 		defaults[name] = defaultBounds[b]
 	}
+	defaults[boundNames[boundReferences]] = defaultReferences
+	defaults[boundNames[boundAllAccounts]] = MaxAccounts
 	return defaults
 }
 

@@ -1,5 +1,7 @@
 package ledger
 
+import "tally/internal/references"
+
 const (
 	// A ledger that had accounts before version 4 has one row with the entry that began it. No payment before that is noted.
 	unnotedWidth = 16
@@ -60,15 +62,15 @@ func (b *book) partlyNotedUntil(owner string) uint64 {
 
 // unnotedSpelling gives the newest entry that booked a line's reference with other leading zeros, and may be a post without a note, or its hold.
 // So a sender that can read no history still learns of every such post that a line with a reference could repeat.
-func (b *book) unnotedSpelling(n *name, line Command) (entry uint64) {
+func (b *book) unnotedSpelling(search *references.Search, n *name, line Command) (entry uint64) {
 	if b.partlyNoted.Len() == 0 || row(b.partlyNoted.Read(0)).u32(partlyNotedHoldsAt) == 0 {
 		return 0
 	}
 	plain, reference := b.asPaid(n.text, line)
-	for _, s := range b.otherSpellings(n, reference, line) {
+	for _, s := range b.otherSpellings(search, n, reference, line) {
 		if MayRepeat(plain) && s.entry < b.partlyNotedUntil(n.text) {
 			entry = max(entry, s.entry)
 		}
 	}
-	return b.unlessBooked(n, line, entry)
+	return b.unlessBooked(search, n, line, entry)
 }

@@ -68,7 +68,7 @@ func (b *book) queueFor(stamp int64) int {
 }
 
 // remember adds a key that is not there, and raises the block's field at stampAt to stamp.
-func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) {
+func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp int64) row {
 	kind := b.queueFor(stamp)
 	queue := &n.queues[kind]
 	if !b.hasRoom(*queue) {
@@ -89,6 +89,7 @@ func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp
 	r.setU64(referenceEntryAt, b.step.Index)
 	r.setU64(referenceContentsAt, contents)
 	b.referenceSlots.add(at)
+	return r
 }
 
 func (b *book) addBlock(n *name, kind int) {
@@ -133,26 +134,44 @@ func (b *book) biggestHolder() (biggest *name) {
 	return biggest
 }
 
-// cut forgets a name's oldest block before its time.
+// cut takes a name's oldest block out of the window before its time.
 func (b *book) cut(n *name) {
+	if b.runs.capacity > 0 {
+		b.release(n, true)
+		return
+	}
+	_, reach := b.oldest(n)
+	b.noteCut(n.at, reach)
+	b.forget(n)
+}
+
+func (b *book) noteCut(name slot, reach int64) {
 	if b.cuts.Len() == 0 {
 		b.cuts.Append()
 	}
 	r := row(b.cuts.Write(0))
 	r.setI64(cutTimeAt, b.step.Time)
-	_, reach := b.oldest(n)
 	r.setI64(cutReachAt, reach)
-	r.setSlot(cutNameAt, n.at)
-	b.forget(n)
+	r.setSlot(cutNameAt, name)
 }
 
-// forget drops a name's oldest block, and raises its floors so that nothing in it can be booked again unnoticed.
-func (b *book) forget(n *name) {
+// forget gives up a name's oldest block. While the name has older ones in runs it must wait behind those,
+// since it may say how much of a payment there was returned.
+func (b *book) forget(n *name) { b.release(n, len(n.runs) > 0) }
+
+// release drops a name's oldest block. Unless that goes to a run, it raises the name's floor,
+// so that nothing in it can be booked again unnoticed.
+func (b *book) release(n *name, toRun bool) {
 	queue, _ := b.oldest(n)
 	oldest := (*queue)[0]
 	block, floors := row(b.blocks.Read(oldest)), row(b.names.Write(n.at))
-	floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), block.i64(blockDateAt)))
 	floors.setI64(nameLinesFloorAt, max(floors.i64(nameLinesFloorAt), block.i64(blockLineAt)))
+	if toRun {
+		b.spill(n, oldest)
+	} else {
+		floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), block.i64(blockDateAt)))
+	}
+	b.referenceSlots.prefetch(oldest*blockRows, slot(block.u32(blockCountAt)))
 	for i := range slot(block.u32(blockCountAt)) {
 		b.spendReference(n, oldest*blockRows+i)
 		b.erase(oldest*blockRows + i)
@@ -186,20 +205,27 @@ func (b *book) schedule(n *name) {
 	}
 }
 
+// mustShrink says that the window's bound has been lowered.
+func (b *book) mustShrink() bool { return b.datedBlocks() > b.maxBlocks() && !b.runs.backedUp() }
+
 func (b *book) forgettingDue() (time int64, any bool) {
-	if b.datedBlocks() > b.maxBlocks() {
-		return 0, true // the bound has been lowered
+	if b.mustShrink() {
+		return 0, true
 	}
 	next, any := b.forgettings.Min()
+	if due := b.runs.due; due != 0 && (!any || due < next.time) {
+		return due, true
+	}
 	return next.time, any
 }
 
 func (b *book) forgetOld() {
+	b.tendRuns()
 	for range maxForgettings {
 		switch next, any := b.forgettings.Min(); {
 		case any && next.time <= b.step.Time:
 			b.forget(b.namesBySlot[next.of])
-		case b.datedBlocks() > b.maxBlocks():
+		case b.mustShrink():
 			b.cut(b.biggestHolder())
 		default:
 			return

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+
+	"tally/internal/base/cells"
 )
 
 // TableSnapshot is a Snapshot of Tables, whose provable tables a node hashes row by row.
@@ -23,7 +25,6 @@ type FrozenTable struct {
 
 	memory  *frozen
 	extents []int64
-	written []uint64
 }
 
 // Snapshot freezes the present rows. It returns a *TableSnapshot, which the machine must pass on as it is.
@@ -35,8 +36,8 @@ func (s *Tables) Snapshot() Snapshot {
 	snapshot := &TableSnapshot{Snapshot: memory}
 	for _, t := range s.tables {
 		if t.provable && t.length > 0 {
-			snapshot.Provable = append(snapshot.Provable, &FrozenTable{t.name, 1 << t.widthBits, t.length, !t.frozen, memory, slices.Clip(t.extents), t.written})
-			t.written, t.frozen = make([]uint64, len(t.written)), true
+			snapshot.Provable = append(snapshot.Provable, &FrozenTable{t.name, 1 << t.widthBits, t.length, !t.frozen, memory, slices.Clip(t.extents)})
+			t.frozen = true
 		}
 	}
 	return snapshot
@@ -72,10 +73,15 @@ func (t *FrozenTable) Read(b []byte, slot Slot) error {
 // Changed yields, in order, the groups that were written between the snapshot before and this one.
 func (t *FrozenTable) Changed() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for i, word := range t.written {
-			for ; word != 0; word &= word - 1 {
-				if !yield(64*i + bits.TrailingZeros64(word)) {
-					return
+		last, widthBits := -1, bits.TrailingZeros(uint(t.Width))
+		for first := int64(0); first < int64(t.Len); first += PageSize >> widthBits {
+			offset := rowOffset(t.extents, widthBits, Slot(first))
+			for in := t.memory.parts[offset/PartSize].changed.in(pageAt(offset)); in != 0; in &= in - 1 {
+				slot := first + int64(bits.TrailingZeros64(in)*cells.Size>>widthBits)
+				if group := int(slot / GroupRows); group != last && slot < int64(t.Len) {
+					if last = group; !yield(group) {
+						return
+					}
 				}
 			}
 		}

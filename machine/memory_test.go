@@ -60,6 +60,59 @@ func TestSnapshotsStayFrozenWhileWritesGoOn(t *testing.T) {
 	readers.Wait()
 }
 
+func TestSnapshotsAreReadAndReleasedInAnyOrder(t *testing.T) {
+	t.Parallel()
+	type taken struct {
+		machine.Snapshot
+		then []byte
+	}
+	random := rand.New(rand.NewPCG(3, 4))
+	var m machine.Memory
+	var held [5]taken
+	twin := scribble(random, &m, nil, 3000, 0)
+	for range 600 {
+		s := &held[random.IntN(len(held))]
+		if s.Snapshot == nil {
+			*s = taken{m.Snapshot(), slices.Clone(twin)}
+		} else {
+			var reader sync.WaitGroup
+			reader.Go(func() { checkBytes(t, s, s.then) })
+			twin = scribble(random, &m, twin, 0, random.IntN(50))
+			if reader.Wait(); random.IntN(3) == 0 {
+				s.Release()
+				*s = taken{}
+			}
+		}
+		twin = scribble(random, &m, twin, random.IntN(5), random.IntN(1<<random.IntN(10)))
+	}
+}
+
+func TestChangedListsExactlyTheGroupsThatWereWritten(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(5, 6))
+	for width := 16; width <= machine.PageSize; width *= 2 {
+		var tables machine.Tables
+		rows, others := tables.DeclareProvable("rows", width), tables.Declare("others", record)
+		for range 5 {
+			var want []int
+			for range 1000 {
+				others.Append()
+				slot, _ := rows.Append()
+				want = append(want, int(slot/machine.GroupRows))
+			}
+			for range 50 {
+				slot := random.IntN(int(rows.Len()))
+				rows.Write(machine.Slot(slot))
+				want = append(want, slot/machine.GroupRows)
+			}
+			slices.Sort(want)
+			if got := slices.Collect(tables.Snapshot().(*machine.TableSnapshot).Provable[0].Changed()); !slices.Equal(got, slices.Compact(want)) {
+				t.Fatalf("with rows of %d bytes, the groups %v count as changed", width, got)
+			}
+		}
+	}
+}
+
 func TestAnAppendDoesNotHideTheRestOfItsPageFromASnapshot(t *testing.T) {
 	var m machine.Memory
 	m.Append(record)[0] = 1

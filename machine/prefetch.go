@@ -1,7 +1,5 @@
 package machine
 
-import "slices"
-
 const (
 	prefetchBatch = 128
 	cacheLine     = 64
@@ -13,15 +11,11 @@ const (
 func (t *Table) Prefetch(slots []Slot) {
 	var room [prefetchBatch]int64
 	var sum uint64
-	for batch := range slices.Chunk(slots, prefetchBatch) {
+	for from := 0; from < len(slots); from += prefetchBatch { // With slices.Chunk, the caller's slots would be allocated.
 		offsets := room[:0]
-		for _, slot := range batch {
-			if slot >= t.length {
-				continue
-			}
-			offsets = append(offsets, rowOffset(t.extents, t.widthBits, slot))
-			if t.provable {
-				sum += t.written[slot/GroupRows/64]
+		for _, slot := range slots[from:min(len(slots), from+prefetchBatch)] {
+			if slot < t.length {
+				offsets = append(offsets, rowOffset(t.extents, t.widthBits, slot))
 			}
 		}
 		sum += t.memory.prefetch(offsets)
@@ -32,20 +26,20 @@ func (t *Table) Prefetch(slots []Slot) {
 // prefetch has no branch in its first loop that depends on what it reads, so the processor waits for many reads at once.
 func (m *Memory) prefetch(offsets []int64) (sum uint64) {
 	for _, offset := range offsets {
-		p := m.parts[offset/PartSize]
-		sum += uint64(p.data[offset%PartSize]) + p.written[pageAt(offset)/64]
+		p := m.partAt(offset)
+		sum += uint64(p.data[offset%PartSize]) + p.written[pageAt(offset)/pagesInWord]
 	}
 	if len(m.held) == 0 {
 		return sum
 	}
 	unsaved := offsets[:0]
 	for _, offset := range offsets {
-		if !m.parts[offset/PartSize].written.has(pageAt(offset)) {
+		if !m.partAt(offset).written.has(pageAt(offset)) {
 			unsaved = append(unsaved, offset)
 		}
 	}
 	for _, offset := range unsaved {
-		page := m.parts[offset/PartSize].live(pageAt(offset))
+		page := m.partAt(offset).live(pageAt(offset))
 		for line := 0; line < PageSize; line += cacheLine {
 			sum += uint64(page[line])
 		}

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"io"
 	"slices"
+
+	"tally/internal/base/manysha"
 )
 
 // A snapshot travels in parts, each checked by its own digest. A part is hashed in pages,
@@ -33,12 +35,18 @@ type Snapshot interface {
 
 // PartDigest is the SHA-256 of the SHA-256s of the part's pages; the last page may be shorter.
 func PartDigest(part []byte) Digest {
-	pages := make([]byte, 0, (len(part)/PageSize+1)*sha256.Size)
+	return sha256.Sum256(hashPages(make([]byte, (len(part)/PageSize+1)*sha256.Size), part))
+}
+
+// hashPages puts the SHA-256 of each page in some room, and returns what they take.
+func hashPages(room, part []byte) []byte {
+	sums, used := manysha.Get(), 0
+	defer sums.Done()
 	for page := range slices.Chunk(part, PageSize) {
-		sum := sha256.Sum256(page)
-		pages = append(pages, sum[:]...)
+		sums.Add((*Digest)(room[used:]), page)
+		used += sha256.Size
 	}
-	return sha256.Sum256(pages)
+	return room[:used]
 }
 
 // Bytes is a snapshot of state that has been encoded whole. The caller must not change b afterwards.

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 // Tables is a machine's whole state, as named tables of fixed-width rows in one Memory.
@@ -46,12 +48,12 @@ type Table struct {
 	name      string
 	widthBits int
 	provable  bool
+	deferred  bool
 
 	extents []int64 // where each one's rows start
 	length  Slot
 	free    slotHeap
-	frozen  bool     // it has been in a snapshot
-	written []uint64 // a bit for each group of a provable table that has changed since the last snapshot
+	frozen  bool // it has been in a snapshot, or was restored from one
 }
 
 // Declare adds a table whose rows cannot be proved one by one, which makes it cheaper.
@@ -74,6 +76,14 @@ func (s *Tables) DeclareProvable(name string, width int) *Table {
 	return t
 }
 
+// DeclareDeferred adds a provable table whose rows need be up to date only when the machine takes a snapshot.
+// So a state hash proves them, and an attestation does not. An entry must still add each row, since that fixes its place.
+func (s *Tables) DeclareDeferred(name string, width int) *Table {
+	t := s.DeclareProvable(name, width)
+	t.deferred = true
+	return t
+}
+
 func (s *Tables) named(name string) *Table {
 	if i := slices.IndexFunc(s.tables, func(t *Table) bool { return t.name == name }); i >= 0 {
 		return s.tables[i]
@@ -89,7 +99,7 @@ func (t *Table) Used() int { return int(t.length) - len(t.free) }
 
 // rowOffset is where a row lies in the memory.
 func rowOffset(extents []int64, widthBits int, slot Slot) int64 {
-	at := int64(slot) << widthBits
+	at := int64(slot) << (widthBits & 63)
 	return extents[at>>extentBits] + at&(1<<extentBits-1)
 }
 
@@ -100,12 +110,8 @@ func (t *Table) Read(slot Slot) []byte {
 
 // Write gives a row, to change before the next snapshot.
 func (t *Table) Write(slot Slot) []byte {
-	if t.provable {
-		group := slot / GroupRows
-		t.written[group/64] |= 1 << (group % 64)
-		if s := t.owner; s.noting {
-			s.written = append(s.written, Place{t, slot})
-		}
+	if s := t.owner; t.provable && !t.deferred && s.noting {
+		s.written = append(s.written, Place{t, slot})
 	}
 	return t.memory.Write(rowOffset(t.extents, t.widthBits, slot), 1<<t.widthBits)
 }
@@ -130,18 +136,11 @@ func (t *Table) Append() (Slot, []byte) {
 		t.extend()
 	}
 	binary.BigEndian.PutUint32(t.memory.Write(t.extents[len(t.extents)-1]-PageSize, widthAt), uint32(inExtent+1))
-	t.setLength(slot + 1)
+	t.length++
 	return slot, t.Write(slot)
 }
 
 func (t *Table) extentRows() Slot { return 1 << (extentBits - t.widthBits) }
-
-func (t *Table) setLength(length Slot) {
-	t.length = length
-	for t.provable && len(t.written)*64*GroupRows < int(length) {
-		t.written = append(t.written, 0)
-	}
-}
 
 func (t *Table) extend() {
 	if t.memory.Size() == 0 {
@@ -181,6 +180,9 @@ func (s *Tables) Restore(snapshot io.Reader) error {
 			return err
 		}
 	}
+	for _, t := range s.tables {
+		t.findFree()
+	}
 	return nil
 }
 
@@ -192,15 +194,29 @@ func (s *Tables) restoreExtent(at int64) error {
 	if t == nil || width != 1<<t.widthBits || rows == 0 || rows > t.extentRows() || t.length%t.extentRows() != 0 {
 		return fmt.Errorf("the snapshot has %d rows of %d bytes in a table %.64q, which this build does not declare so", rows, width, name)
 	}
-	first := t.length
-	t.extents = append(t.extents, at+PageSize)
-	t.setLength(first + rows)
-	for slot := first; slot < t.length; slot++ {
-		if IsFree(t.Read(slot)) {
-			t.free = append(t.free, slot) // Ascending order is a heap.
-		}
-	}
+	t.extents, t.frozen = append(t.extents, at+PageSize), true
+	t.length += rows
 	return nil
+}
+
+// findFree looks through the rows on all processors. It lists them in ascending order, which is a heap.
+func (t *Table) findFree() {
+	found, width := make([][]Slot, min(runtime.GOMAXPROCS(0), len(t.extents))), 1<<t.widthBits
+	bound := func(i int) Slot { return Slot(min(int(t.length), len(t.extents)*i/len(found)*int(t.extentRows()))) }
+	var looking sync.WaitGroup
+	for i := range found {
+		looking.Go(func() {
+			for slot, end := bound(i), bound(i+1); slot < end; {
+				for page := t.memory.Read(rowOffset(t.extents, t.widthBits, slot), PageSize); len(page) > 0 && slot < end; page, slot = page[width:], slot+1 {
+					if binary.NativeEndian.Uint64(page) == 0 && IsFree(page[:width]) {
+						found[i] = append(found[i], slot)
+					}
+				}
+			}
+		})
+	}
+	looking.Wait()
+	t.free = slices.Concat(found...)
 }
 
 type slotHeap []Slot

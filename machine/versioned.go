@@ -46,6 +46,8 @@ type Step struct {
 	IDTime int64
 	// AttachmentSize is the length of the entry's attachment, which a thin learner knows too.
 	AttachmentSize int
+	// Leaf is the entry's leaf hash in the log, which covers its id, submitter, command and attachment.
+	Leaf verify.Hash
 	// Lines starts empty. The machine appends one for each account that it changes, in any order, up to MaxLines.
 	// They are stored beside the result, and each can be proved without showing the others.
 	Lines []Line
@@ -60,7 +62,7 @@ const MaxLines = verify.MaxLines
 // Timed is a Versioned machine that has work to do when a time comes, such as letting holds expire.
 type Timed interface {
 	// Due is the time of the earliest such work, if there is any. A voter then logs the time, even if nothing else happens.
-	// It is called after every entry, so it must be quick.
+	// It may be called after every entry, so it must be quick.
 	Due() (time int64, any bool)
 	// Tick is called for an entry that logs the time, if work is due by then. It may leave some for the next.
 	Tick(step *Step)

@@ -6,6 +6,7 @@ debian_packages=()
 for pair in curl:curl chromium:chromium prometheus:prometheus promtool:prometheus node:nodejs systemd-analyze:systemd unshare:util-linux ip:iproute2 python3:python3; do
   command -v "${pair%%:*}" >/dev/null || debian_packages+=("${pair#*:}")
 done
+compgen -G '/usr/lib/postgresql/*/bin/postgres' >/dev/null || debian_packages+=(postgresql)
 if ((${#debian_packages[@]})); then
   apt-get update -qq
   DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${debian_packages[@]}" >/dev/null

@@ -55,6 +55,8 @@ const (
 	KindCheckpoint                 // every node takes its state hash here
 	KindStateHash                  // one seat's state hash for a checkpoint
 	KindFacts                      // an Amendment of the cluster's facts, its time among them
+	KindSearch                     // what a voter found of its batch's references among the old ones
+	KindRun                        // one seat's root of a run of old references
 )
 
 // FromClient reports whether entries of this kind come from clients, and so are logged once for each id.
@@ -64,13 +66,13 @@ func (k Kind) FromClient() bool { return k == KindCommand || k == KindOpaque }
 // The others never have a result, and the last of them may wait for ever.
 func (k Kind) AwaitsStateHash() bool { return k < KindMembership || k > KindStateHash }
 
-func (k Kind) known() bool { return k >= KindCommand && k <= KindFacts }
+func (k Kind) known() bool { return k >= KindCommand && k <= KindRun }
 
 func (k Kind) String() string {
 	if !k.known() {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"command", "opaque", "membership", "barrier", "checkpoint", "state-hash", "facts"}[k-1]
+	return [...]string{"command", "opaque", "membership", "barrier", "checkpoint", "state-hash", "facts", "search", "run"}[k-1]
 }
 
 // Digest stands for an attachment in a leaf.
@@ -190,6 +192,15 @@ func EntrySize(raw []byte) (int, error) {
 	return l.end, err
 }
 
+// CutEntry gives some fields of the encoded entry that raw starts with, and what follows it. It copies nothing.
+func CutEntry(raw []byte) (kind Kind, submitter, command, rest []byte, _ error) {
+	l, err := measure(raw)
+	if err != nil {
+		return 0, nil, nil, nil, err
+	}
+	return Kind(raw[kindAt]), raw[submitterAt : l.command-4], raw[l.command : l.head-4], raw[l.end:], nil
+}
+
 // Offsets of an encoded entry's fixed fields.
 const (
 	idAt        = 1
@@ -229,25 +240,26 @@ func measure(raw []byte) (layout, error) {
 }
 
 func (l layout) entry(id ID, kind Kind, raw []byte) Entry {
-	e := Entry{
-		ID:        id,
-		Kind:      kind,
-		Submitter: string(raw[submitterAt : l.command-4]),
-		Command:   raw[l.command : l.head-4 : l.head-4],
-	}
+	e := Entry{ID: id, Kind: kind, Submitter: string(l.submitter(raw))}
+	l.setPayload(&e, raw)
+	return e
+}
+
+func (l *layout) submitter(raw []byte) []byte { return raw[submitterAt : l.command-4] }
+
+func (l *layout) setPayload(e *Entry, raw []byte) {
+	e.Command, e.Attachment, e.Withheld = raw[l.command:l.head-4:l.head-4], nil, nil
 	if l.thin {
 		e.Withheld = &Digest{l.attachment, Hash(raw[l.head:])}
 	} else if l.attachment > 0 {
 		e.Attachment = raw[l.head:l.end:l.end]
 	}
-	return e
 }
 
-// appendLeaf gives what Entry.AppendLeaf does, without decoding the entry.
-func (l layout) appendLeaf(dst, raw []byte) []byte {
+// appendLeaf gives what Entry.AppendLeaf does, without decoding the entry. Unless that is thin, sum is its attachment's hash.
+func (l layout) appendLeaf(dst, raw []byte, sum *Hash) []byte {
 	if l.thin {
 		return append(dst, raw[:l.end]...)
 	}
-	sum := sha256.Sum256(raw[l.head:l.end])
 	return append(append(append(dst, formThin), raw[idAt:l.head]...), sum[:]...)
 }

@@ -53,7 +53,11 @@ func (l Layout) Table(name string) TableRoot {
 // RowLeaf is a row's leaf hash in its table's tree.
 func RowLeaf(salt Salt, row []byte) Hash {
 	var small [160]byte
-	return sha256.Sum256(append(append(small[:1], salt[:]...), row...))
+	return sha256.Sum256(appendRowLeaf(small[:0], salt, row))
+}
+
+func appendRowLeaf(dst []byte, salt Salt, row []byte) []byte {
+	return append(appendLeaf(dst, salt[:]), row...)
 }
 
 // RowProof shows one row of a table.

@@ -29,14 +29,31 @@ func (l Line) Covers(account uint64) bool {
 	return account >= l.Account && account-l.Account <= uint64(l.More)
 }
 
+// Among gives those of some sorted accounts that the line covers.
+func (l Line) Among(accounts []uint64) []uint64 {
+	first, _ := slices.BinarySearch(accounts, l.Account)
+	rest := accounts[first:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !l.Covers(rest[i]) })]
+}
+
+// Append appends the line's six numbers as varints.
+func (l Line) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, l.Account), uint64(l.More)), l.Previous)
+	return binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, l.Change), l.Balance), l.Held)
+}
+
 func (l Line) leaf(salt Salt) Hash {
 	var room [1 + len(salt) + 44]byte
-	b := append(room[:1], salt[:]...)
+	return sha256.Sum256(l.appendLeaf(room[:0], salt))
+}
+
+func (l Line) appendLeaf(dst []byte, salt Salt) []byte {
+	b := appendLeaf(dst, salt[:])
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b, l.Account), l.More)
 	for _, n := range [...]uint64{l.Previous, uint64(l.Change), uint64(l.Balance), uint64(l.Held)} {
 		b = binary.BigEndian.AppendUint64(b, n)
 	}
-	return sha256.Sum256(b)
+	return b
 }
 
 // Salt keeps a hash in somebody else's proof from giving away what it is the hash of. As text it is base64.
@@ -72,14 +89,22 @@ const stampedLeaf = 2
 
 func saltedHash(salt Salt, result []byte) Hash {
 	var small [128]byte
-	return sha256.Sum256(append(append(small[:0], salt[:]...), result...))
+	return sha256.Sum256(appendSalted(small[:0], salt, result))
+}
+
+func appendSalted(dst []byte, salt Salt, result []byte) []byte {
+	return append(append(dst, salt[:]...), result...)
 }
 
 func stampedHash(time int64, result Hash, lines uint32, root Hash) Hash {
 	var room [1 + 8 + 4 + 2*sha256.Size]byte
-	b := binary.BigEndian.AppendUint64(append(room[:0], stampedLeaf), uint64(time))
+	return sha256.Sum256(appendStamped(room[:0], time, &result, lines, &root))
+}
+
+func appendStamped(dst []byte, time int64, result *Hash, lines uint32, root *Hash) []byte {
+	b := binary.BigEndian.AppendUint64(append(dst, stampedLeaf), uint64(time))
 	b = binary.BigEndian.AppendUint32(append(b, result[:]...), lines)
-	return sha256.Sum256(append(b, root[:]...))
+	return append(b, root[:]...)
 }
 
 // Leaf is the leaf hash of a result with this stamp. A result from before the switch has a nil one.
@@ -96,8 +121,12 @@ func (o Outcome) salt(n int) Salt {
 		return Salt{}
 	}
 	var room [len(o.Seed) + 4]byte
-	sum := sha256.Sum256(binary.BigEndian.AppendUint32(append(room[:0], o.Seed[:]...), uint32(n)))
+	sum := sha256.Sum256(o.Seed.appendNumbered(room[:0], n))
 	return Salt(sum[:])
+}
+
+func (s Salt) appendNumbered(dst []byte, n int) []byte {
+	return binary.BigEndian.AppendUint32(append(dst, s[:]...), uint32(n))
 }
 
 func (o Outcome) appendLineLeaves(leaves []Hash) []Hash {
@@ -155,8 +184,7 @@ func (o Outcome) Append(dst []byte) []byte {
 	dst = binary.AppendVarint(append(append(dst, outcomeMagic...), formSalted), o.Time)
 	dst = binary.AppendUvarint(append(dst, o.Seed[:]...), uint64(len(o.Lines)))
 	for _, l := range o.Lines {
-		dst = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(dst, l.Account), uint64(l.More)), l.Previous)
-		dst = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(dst, l.Change), l.Balance), l.Held)
+		dst = l.Append(dst)
 	}
 	return append(dst, o.Result...)
 }
@@ -194,7 +222,7 @@ func parseOutcome(stored []byte, lines []Line) Outcome {
 	if rest[0] == formSalted {
 		r.rest = r.rest[copy(o.Seed[:], r.rest):]
 		for n := r.unsigned(); n > 0 && !r.broken; n-- {
-			lines = append(lines, Line{r.unsigned(), uint32(r.unsigned()), r.unsigned(), r.signed(), r.signed(), r.signed()})
+			lines = append(lines, r.line())
 			r.broken = r.broken || len(lines) > MaxLines
 		}
 		o.Lines = lines
@@ -222,6 +250,20 @@ func (r *varints) unsigned() uint64 {
 func (r *varints) signed() int64 {
 	zigzag := r.unsigned()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+func (r *varints) line() Line {
+	return Line{r.unsigned(), uint32(r.unsigned()), r.unsigned(), r.signed(), r.signed(), r.signed()}
+}
+
+// ParseLines decodes lines that [Line.Append] wrote end to end. It gives nil for any other bytes.
+func ParseLines(raw []byte) (lines []Line) {
+	for r := (varints{rest: raw}); len(r.rest) > 0; {
+		if lines = append(lines, r.line()); r.broken || len(lines) > MaxLines {
+			return nil
+		}
+	}
+	return lines
 }
 
 // ResultOf is the Result of a stored outcome.

@@ -65,7 +65,7 @@ func (b *books) add(kind verify.Kind, submitter string, command []byte) {
 	index := b.Tree.Size()
 	e := verify.Entry{ID: logtest.Entry(int(index)).ID, Kind: kind, Submitter: submitter, Command: command}
 	b.Append(e)
-	b.outcomes = append(b.outcomes, logtest.Must(b.applier.Apply(index, e)))
+	b.outcomes = append(b.outcomes, logtest.Must(b.applier.Apply(index, e, e.Leaf())))
 	b.frontier.Push(verify.OutcomeLeaf(b.outcomes[index]))
 	b.results.PushHash(verify.OutcomeLeaf(b.outcomes[index]))
 }

@@ -23,12 +23,15 @@ func Branch(slot uint64, height int) int { return int(slot >> (branchBits * (hei
 // SparseHash is the hash of a node, given a bit for each branch that it has, and their hashes in order.
 func SparseHash(branches uint8, children []Hash) Hash {
 	var room [2 + Branches*sha256.Size]byte
-	b := append(room[:0], sparseNode, branches)
+	b := AppendSparseHeader(room[:0], branches)
 	for i := range children {
 		b = append(b, children[i][:]...)
 	}
 	return sha256.Sum256(b)
 }
+
+// AppendSparseHeader appends the two bytes that SparseHash hashes ahead of the children.
+func AppendSparseHeader(dst []byte, branches uint8) []byte { return append(dst, sparseNode, branches) }
 
 // AppendSparseStep appends one node's part of the path that leaves it by a branch.
 func AppendSparseStep(path []byte, branches uint8, children []Hash, branch int) []byte {

@@ -89,11 +89,12 @@ func start(run check.Run) (err error) {
 		}
 		defer os.RemoveAll(dir)
 		run.First.Binary = filepath.Join(dir, "tally")
+		fmt.Println("Building tally.")
 		if output, err := exec.CommandContext(ctx, "go", "build", "-tags", "lab", "-o", run.First.Binary, "tally/cmd/tally").CombinedOutput(); err != nil {
 			return fmt.Errorf("cannot build tally: run this in the checkout, or give --tally: %w: %s", err, output)
 		}
 	}
-	fmt.Printf("Clusters side by side: %d, for %v, with seeds from %d.\n", run.Clusters, run.Time, run.First.Seed)
+	fmt.Printf("Clusters side by side: %d, for %v, with seeds from %d. Each schedule is printed when it ends, after a minute or more.\n", run.Clusters, run.Time, run.First.Seed)
 	run.Apart = func(ctx context.Context, seed uint64, dir string) (summary check.Summary, err error) {
 		args := slices.Concat(os.Args[1:], []string{"--seed", fmt.Sprint(seed), "--tally", run.First.Binary, "--only-in", dir})
 		child := process.Command(ctx, "/proc/self/exe", args...)

@@ -145,24 +145,7 @@ func TestRunAcrossMachines(t *testing.T) {
 		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
 		{"at": "1s", "do": "replace", "target": "voter:b"},
 		{"at": "3s", "do": "kill", "target": "voter:fastest", "for": "500ms"}`)
-	free, claim, err := cluster.OnOneMachine(t.Context(), logtest.Must(scenario.Load(file)))
-	logtest.Must(0, err)
-	defer claim.Close()
-	var lines []string
-	for _, member := range free.Members {
-		lines = append(lines, member.Address+" "+string(member.Role))
-	}
-	lines = append(lines, "127.0.0.1 clients", "127.0.0.1 clients")
-	dir := t.TempDir()
-	shared := []string{file, "--hosts", write(t, "hosts", strings.Join(lines, "\n")), "--site", filepath.Join(dir, "site")}
-	lab(t, 0, append([]string{"prepare"}, shared...)...)
-
-	shared = append(shared, "--tally", build(t), "--dir", dir)
-	// The machines cannot tell each other when they are ready, so a busy host needs a later start.
-	var records []string
-	for lead := 5 * time.Second; records == nil && !t.Failed(); lead *= 3 {
-		records = playAll(t, len(lines), lead, shared)
-	}
+	records := playAcrossMachines(t, file, "")
 	if t.Failed() {
 		return
 	}
@@ -176,6 +159,44 @@ func TestRunAcrossMachines(t *testing.T) {
 	}
 	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
 	lab(t, 2, append([]string{"judge", lightScenario(t, "")}, records...)...)
+}
+
+func TestALearnersMachineThatNeverStartsCostsOnlyItsRecord(t *testing.T) {
+	t.Parallel()
+	file := lightScenario(t, "")
+	records := playAcrossMachines(t, file, "learner-1")
+	if t.Failed() {
+		return
+	}
+	if report := reportOf(t, 1, append([]string{"judge", file}, records...)...); report.Saved == 0 || report.Failures["catch_up"] != 1 {
+		t.Errorf("saved %d, with the violations %v", report.Saved, report.Violations)
+	}
+}
+
+// playAcrossMachines gives each node a machine, and plays all but that of the absent one.
+func playAcrossMachines(t *testing.T, file, absent string) (records []string) {
+	free, claim, err := cluster.OnOneMachine(t.Context(), logtest.Must(scenario.Load(file)))
+	logtest.Must(0, err)
+	defer claim.Close()
+	var lines, idle []string
+	for _, member := range free.Members {
+		if line := member.Address + " " + string(member.Role); member.Name == absent {
+			idle = append(idle, line)
+		} else {
+			lines = append(lines, line)
+		}
+	}
+	lines = append(lines, "127.0.0.1 clients", "127.0.0.1 clients")
+	dir := t.TempDir()
+	shared := []string{file, "--hosts", write(t, "hosts", strings.Join(append(lines, idle...), "\n")), "--site", filepath.Join(dir, "site")}
+	lab(t, 0, append([]string{"prepare"}, shared...)...)
+
+	shared = append(shared, "--tally", build(t), "--dir", dir)
+	// The machines cannot tell each other when they are ready, so a busy host needs a later start.
+	for lead := 5 * time.Second; records == nil && !t.Failed(); lead *= 3 {
+		records = playAll(t, len(lines), lead, shared)
+	}
+	return records
 }
 
 // playAll plays every machine's part, and returns their records, or nil if one was not ready in time.

@@ -36,7 +36,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "More than 1% of commands at {{ $labels.instance }} take over 50 ms."
-          action: "Run tally status, and look for a slow link or disk."
+          action: "Run tally status, which names the largest stage."
       - alert: TallyStale
         expr: tally_staleness_seconds > 10
         for: 1m

@@ -13,6 +13,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
+	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
 )
@@ -23,7 +24,7 @@ const (
 	// readsAll see every entry and account. Nodes hold the whole log anyway.
 	readsAll = pki.Reader | pki.Node
 	// readsOwn are let in, and then a client sees only its own commands and accounts.
-	readsOwn = readsAll | pki.Client
+	readsOwn = readsAll | pki.OfOwner
 	// readsHeads see certificates and memberships, which say nothing of any command.
 	readsHeads = readsOwn | pki.Admin
 )
@@ -95,7 +96,8 @@ func (r reading) checkHolder() error {
 	if r.certificate == nil {
 		return nil
 	}
-	return turnAway(r.trust().check(r.certificate, r.newest.Time))
+	_, _, err := r.checkCaller(r.certificate, r.newest.Time)
+	return turnAway(err)
 }
 
 // beginProof is begin for a read whose answer needs a certificate.
@@ -132,10 +134,40 @@ func (r reading) record(index uint64) (store.Record, error) {
 		return record, failure(err)
 	}
 	// The voters' own entries carry a seat's name, which a client could share.
-	if e := record.Entry; !r.caller.ReadsAll && (verify.Owner(e.Submitter) != r.caller.Name || !e.Kind.FromClient()) {
-		return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
+	if e := record.Entry; r.caller.ReadsAll || verify.Owner(e.Submitter) == r.caller.Name && e.Kind.FromClient() {
+		return record, nil
 	}
-	return record, nil
+	if shown, err := r.inOwnHistory(record); shown || err != nil {
+		return record, err
+	}
+	return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
+}
+
+// inOwnHistory reports whether the history of one of the caller's accounts shows an entry whole, as it does a payment to it.
+func (r reading) inOwnHistory(record store.Record) (bool, error) {
+	if !r.runsLedger || ledger.SightOf(record.Entry, r.caller.Name) != ledger.Shown {
+		return false, nil
+	}
+	for _, account := range touchedBy(record.Entry.Command, verify.ParseOutcome(record.Result)) {
+		if location, err := r.locate(&account); connect.CodeOf(err) != connect.CodePermissionDenied && (err != nil || location.Open) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// touchedBy lists the accounts that a command has changed. Of a range that it has opened, which has one owner, it lists the first.
+func touchedBy(command []byte, outcome verify.Outcome) (accounts []uint64) {
+	for _, line := range outcome.Lines {
+		accounts = append(accounts, line.Account)
+	}
+	parsed, _ := ledger.ParseCommand(command)                                      // Bytes that are no command have changed nothing.
+	if t, isTransfer := parsed.(ledger.Transfer); isTransfer && !outcome.Stamped { // Rules 1 have no lines.
+		if result, err := ledger.ParseResult(outcome.Result); err == nil && result.Code == ledger.OK {
+			return []uint64{t.From, t.To}
+		}
+	}
+	return accounts
 }
 
 // failure gives an error of the layers below its code. What is not the caller's fault is

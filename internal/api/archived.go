@@ -43,7 +43,7 @@ func (n *session) setArchivedAside(answers []answer) []answer {
 
 func (n *session) proveArchived(answers []answer) {
 	made, r := &madeResponse{answers: answers}, new(reply)
-	made.response = n.addOutcomes(r, answers, &made.certificate)
+	made.response = n.addOutcomes(r, answers, &made.certificate, false)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.archived.made, n.archived.working = made, false

@@ -24,6 +24,14 @@ type confirming struct {
 	listed   bool // it is in the confirmer's list
 }
 
+// want makes the map only now, since a look at an empty one would miss the cache for each answer of a crowd.
+func (c *confirming) want(sequence uint64) {
+	if c.wanted == nil {
+		c.wanted = map[uint64]struct{}{}
+	}
+	c.wanted[sequence] = struct{}{}
+}
+
 // attested is an attestation of this voter's results.
 type attested struct {
 	verify.Statement

@@ -19,18 +19,9 @@ func hashes(list []verify.Hash) [][]byte { return proofpb.List(list) }
 
 // entryMessage describes an entry, with its attachment if that is wanted and at hand.
 func entryMessage(index uint64, record store.Record, attachment bool) *tallyv1.Entry {
-	e := record.Entry
-	if !attachment {
-		e = e.Thin()
-	}
 	outcome := verify.ParseOutcome(record.Result)
-	m := &tallyv1.Entry{
-		Index: index, Id: e.ID.String(), Kind: tallyv1.Kind(e.Kind), Submitter: e.Submitter,
-		Command: e.Command, Attachment: e.Attachment, Result: outcome.Result, Stamp: proofpb.FromStamp(outcome.Stamp()),
-	}
-	if e.Withheld != nil {
-		m.AttachmentSize, m.AttachmentHash = e.Withheld.Size, e.Withheld.Hash[:]
-	}
+	m := proofpb.FromEntry(index, record.Entry, outcome.Result, attachment)
+	m.Stamp = proofpb.FromStamp(outcome.Stamp())
 	return m
 }
 

@@ -177,6 +177,17 @@ func (r *reading) exposeMembership(ctx context.Context) (err error) {
 	return cmp.Or(r.checkHolder(), r.exposeView(ctx, r.newest))
 }
 
+// exposeState has the reading answer under a certificate that covers a state hash, which may have come during the call.
+func (r *reading) exposeState(ctx context.Context, size uint64) (err error) {
+	if r.newest, err = r.Replica.Fresh(ctx, replica.Freshness{MinSize: size}); err != nil {
+		return failure(err)
+	}
+	if err := cmp.Or(r.checkHolder(), r.exposeLog(ctx, size)); err != nil {
+		return err
+	}
+	return r.exposeMembership(ctx)
+}
+
 // exposeQueried has the reading answer from exactly the view that its last query was of.
 func (r *reading) exposeQueried(ctx context.Context) error { return r.exposeView(ctx, r.newest) }
 

@@ -11,6 +11,17 @@ import (
 type flooders struct {
 	mu    sync.Mutex
 	until map[string]time.Time
+	spent time.Time // until when the rate that all streams share is used up
+}
+
+// spend takes a cost out of that rate, and returns the time until it is paid.
+func (f *flooders) spend(cost time.Duration) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	rest := max(0, f.spent.Sub(now)) + cost
+	f.spent = now.Add(rest)
+	return rest
 }
 
 func (f *flooders) charge(name string, cost time.Duration) {

@@ -44,8 +44,15 @@ func (s *Server) GetHistory(ctx context.Context, request *tallyv1.GetHistoryRequ
 	if a.message == nil {
 		return page, nil
 	}
-	page.Next = cmp.Or(request.Start, &a.message.Last)
-	return page, r.fillPage(ctx, page, request, a.evidence)
+	pruned := func(index uint64) error {
+		if first := r.store.First(); index < first {
+			return failure(store.PrunedError{First: first})
+		}
+		return nil
+	}
+	return page, FillPage(page, request, pruned, func(index uint64) (*tallyv1.Entry, *tallyv1.Movement, ledger.Step, error) {
+		return r.movement(ctx, request, index, a.evidence)
+	})
 }
 
 // reaching has a read wait for the entry that it starts at, which may come from a node that is further on.
@@ -58,19 +65,25 @@ func reaching(m *tallyv1.Freshness, start *uint64) demand {
 	return fresh
 }
 
-func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest, by evidence) error {
+// FillPage adds the entries that a request asks for to a page that has its account, on a node or a branch.
+// pruned gives the refusal for an entry that is not at hand, or nil.
+func FillPage(
+	page *tallyv1.GetHistoryResponse, request *tallyv1.GetHistoryRequest,
+	pruned func(index uint64) error, read func(index uint64) (*tallyv1.Entry, *tallyv1.Movement, ledger.Step, error),
+) error {
+	page.Next = cmp.Or(request.Start, &page.Account.Last)
 	const framing = 16 // around each entry and movement, and for next
 	limit, size, began := int(min(cmp.Or(request.GetLimit(), defaultPage), maxPage)), proto.Size(page)+framing, time.Now()
 	var proof, resultProof [][]byte // of the entry before
 	for more := true; more; {
 		index := page.GetNext()
-		if first := r.store.First(); request.GetSkipArchive() && index < first {
+		if request.GetSkipArchive() && pruned(index) != nil {
 			if len(page.GetEntries()) == 0 {
-				return failure(store.PrunedError{First: first})
+				return pruned(index)
 			}
 			break
 		}
-		entry, movement, step, err := r.movement(ctx, request, index, by)
+		entry, movement, step, err := read(index)
 		if err != nil && request.GetHurry() && len(page.GetEntries()) > 0 { // The next page starts with this entry.
 			break
 		}
@@ -80,6 +93,8 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 		if request.GetCompact() {
 			movement.SharedProof, proof = trimShared(&entry.Proof, proof)
 			movement.SharedResultProof, resultProof = trimShared(&entry.ResultProof, resultProof)
+		} else if command, err := ledger.ParseCommand(entry.GetCommand()); err == nil {
+			movement.Counterparty = ledger.Counterparty(request.GetAccount(), command, entry.GetResult())
 		}
 		size += proto.Size(entry) + proto.Size(movement) + framing
 		if size > maxPageBytes && len(page.GetEntries()) > 0 {
@@ -91,7 +106,7 @@ func (r reading) fillPage(ctx context.Context, page *tallyv1.GetHistoryResponse,
 		}
 		late := request.GetHurry() && time.Since(began) > maxWalk
 		// A line shows the balance before it, so the caller may not need the archive for the entry below down_to.
-		spare := request.GetHurry() && movement.GetProof() != nil && step.Previous < min(request.GetDownTo(), r.store.First())
+		spare := request.GetHurry() && movement.GetProof() != nil && step.Previous < request.GetDownTo() && pruned(step.Previous) != nil
 		more = !step.Opened && index >= request.GetDownTo() && len(page.GetEntries()) < limit && !late && !spare
 	}
 	return nil
@@ -143,7 +158,7 @@ func (r reading) movement(ctx context.Context, request *tallyv1.GetHistoryReques
 	if step, err = r.link(account, index, outcome, func() (store.Record, error) { return record, nil }); err != nil {
 		return nil, nil, step, err
 	}
-	movement = &tallyv1.Movement{Hidden: e.Kind != verify.KindCommand || !r.caller.ReadsAll && verify.Owner(e.Submitter) != r.caller.Name && ledger.IsLegs(e.Command)}
+	movement = &tallyv1.Movement{Hidden: ledger.SightOf(e, r.caller.Name).Hides(r.caller.ReadsAll)}
 	if movement.GetHidden() {
 		entry, err = &tallyv1.Entry{Index: index}, gate.Spend(ctx, provedEntryBytes)
 	} else {

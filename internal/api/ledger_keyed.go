@@ -25,7 +25,7 @@ func (s *Server) GetHold(ctx context.Context, request *tallyv1.GetHoldRequest) (
 	h, found, proof, err := readKeyed(ctx, &r, request.GetAttest(), ledger.HoldQuery(id), func(rows *rowReader) (h ledger.HoldState, _ bool, _ error) {
 		id := id
 		if id.Reference != "" {
-			id.Placer = cmp.Or(id.Placer, r.caller.Name)
+			id.Placer = cmp.Or(verify.Owner(id.Placer), r.caller.Name)
 		}
 		now, _, err := askLedger[ledger.HoldPlaces](&r, ledger.HoldPlacesQuery(id))
 		if err != nil {

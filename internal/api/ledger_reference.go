@@ -22,6 +22,18 @@ func askLedger[A ledger.Answers](r *reading, query []byte) (answer A, found bool
 	return answer, true, failure(err)
 }
 
+// searched adds to a query what the runs of old references have for it.
+func (r *reading) searched(ctx context.Context, query []byte) ([]byte, error) {
+	if r.Searched == nil {
+		return query, nil
+	}
+	query, err := r.Searched(ctx, r.caller, query)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return query, nil
+}
+
 // FindReference implements LedgerService.
 func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferenceRequest) (*tallyv1.FindReferenceResponse, error) {
 	r, err := s.beginProof(ctx, readsOwn, freshness(request.GetFreshness()))
@@ -37,7 +49,13 @@ func (s *Server) FindReference(ctx context.Context, request *tallyv1.FindReferen
 		date = parsed.UnixMilli()
 	}
 	same := s.Replica.SameState()
-	known, _, err := askLedger[ledger.ReferenceState](&r, ledger.ReferenceQuery(verify.Owner(cmp.Or(request.GetSubmitter(), r.caller.Name)), request.GetReference().GetText()))
+	query := ledger.ReferenceQuery(verify.Owner(cmp.Or(request.GetSubmitter(), r.caller.Name)), request.GetReference().GetText())
+	known, _, err := askLedger[ledger.ReferenceState](&r, query)
+	if err == nil && !known.Booked && known.Forgotten != 0 { // Only then may a voter know more.
+		if query, err = r.searched(ctx, query); err == nil {
+			known, _, err = askLedger[ledger.ReferenceState](&r, query)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -2,9 +2,12 @@ package api
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
+	"tally/internal/replica"
 	"tally/internal/state"
 	"tally/ledger"
 	"tally/machine"
@@ -27,7 +30,7 @@ func (r *rowReader) read(table string, at machine.Slot) ([]byte, error) {
 }
 
 // account gives nil if it was not open.
-func (r *rowReader) account(number uint64, now ledger.Location) (*tallyv1.Account, error) {
+func (r *rowReader) account(number uint64, now ledger.Location, newest *replica.Replica) (*tallyv1.Account, error) {
 	// Accounts never move, so one whose slot existed was open then.
 	if now.Open && r.rows.Row(ledger.AccountsTable, now.Slot) != nil {
 		account, err := ledger.Rows(r.read).Account(now.Slot)
@@ -36,13 +39,28 @@ func (r *rowReader) account(number uint64, now ledger.Location) (*tallyv1.Accoun
 		}
 		return proofpb.FromAccount(account), err
 	}
-	// The newest state is not confirmed, so even an absence that needs no proof must have its gap.
-	gap, found := r.rows.Find(ledger.GapsTable, now.Slot, func(row []byte) bool { return ledger.GapHas(row, number) })
-	if !found {
-		return nil, fmt.Errorf("this node cannot find the gap of account %d", number)
+	return nil, r.absence(number, now, newest)
+}
+
+// absence reads the row that shows it. The newest state is not confirmed, so even an absence that needs no proof must have one.
+func (r *rowReader) absence(number uint64, now ledger.Location, newest *replica.Replica) error {
+	tables := []string{ledger.GapsTable, ledger.NumbersTable}
+	if now.Slot == math.MaxUint32 {
+		slices.Reverse(tables)
 	}
-	_, err := r.read(ledger.GapsTable, gap)
-	return nil, err
+	for _, table := range tables {
+		hint := now.Slot
+		if table == ledger.NumbersTable {
+			answer, _, _ := newest.Query(machine.Caller{}, ledger.NumbersQuery(number)) // With no hint, the search only takes longer.
+			list, _ := ledger.ParseAnswer[ledger.Place](answer)
+			hint = list.Slot
+		}
+		if at, found := r.rows.Find(table, hint, func(row []byte) bool { return ledger.ShowsAbsent(table, row, number) }); found {
+			_, err := r.read(table, at)
+			return err
+		}
+	}
+	return fmt.Errorf("this node cannot find the gap of account %d", number)
 }
 
 // place finds the row of a hold or a mandate, or else the gap that its key lay in.

@@ -153,8 +153,12 @@ func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tal
 	if err := r.awaitLogTime(ctx, request.GetAtTimeMs()); err != nil {
 		return nil, err
 	}
+	query, err := r.searched(ctx, request.GetQuery())
+	if err != nil {
+		return nil, err
+	}
 	same := s.Replica.SameState()
-	answer, found, err := r.query(request.GetQuery())
+	answer, found, err := r.query(query)
 	if err == nil {
 		err = r.confirmView(ctx, same)
 	}

@@ -36,7 +36,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"Submit": writers, "SubmitStream": writers, "Open": writers, "Execute": writers, "Transfer": writers,
 	"GetCertificate": heads, "GetHandovers": heads, "ProveConsistency": heads,
 	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
-	"Query": owners, "GetBalance": owners, "GetHistory": owners,
+	"Query": owners, "GetBalance": owners, "GetHistory": owners, "Follow": owners, "ListAccounts": owners,
 	"SeekHistory": owners, "FindTime": owners, "FindReference": owners, "GetHold": owners, "GetMandate": owners,
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ForgetLearner": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
@@ -137,7 +137,7 @@ func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 
 func TestAClientReadsOnlyItsOwn(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob"}})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob", "carol"}})
 	ctx, admin, alice, bob := c.Context(), c.Client("admin"), c.Client("alice"), c.Client("bob")
 	submit := func(by *client.Client, command ledger.Command) client.Receipt {
 		t.Helper()
@@ -167,12 +167,16 @@ func TestAClientReadsOnlyItsOwn(t *testing.T) {
 			return nil
 		},
 	}
+	carol, toThePayee := c.Client("carol"), map[string]error{"balance": client.ErrDenied, "query": client.ErrDenied, "history": client.ErrDenied}
 	for name, read := range reads {
 		if err := errors.Join(read(alice), read(admin)); err != nil {
 			t.Errorf("the owner and a reader read the %s: %v", name, err)
 		}
-		if err := read(bob); !errors.Is(err, client.ErrDenied) {
+		if err := read(carol); !errors.Is(err, client.ErrDenied) {
 			t.Errorf("another client reads the %s: %v", name, err)
+		}
+		if err := read(bob); !errors.Is(err, toThePayee[name]) {
+			t.Errorf("the payee reads the %s: %v", name, err)
 		}
 	}
 

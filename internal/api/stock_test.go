@@ -78,6 +78,7 @@ func TestStockClientsFitIn(t *testing.T) {
 		{tallyv1connect.LogServiceTailProcedure, `{"form": 1}`, "invalid_argument", false, 400},
 		{"/grpc.health.v1.Health/Check", `{}`, `"SERVING"`, false, 200},
 		{"/grpc.health.v1.Health/Check", `{"service": "tally.v1.LogService"}`, `"SERVING"`, false, 200},
+		{"/grpc.health.v1.Health/List", `{}`, `"liveness"`, false, 200},
 		{"/grpc.health.v1.Health/Check", `{"service": "other"}`, "not_found", false, 404},
 	} {
 		body, headers := []byte(try.body), []string(nil)

@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"tally/internal/api/admission"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/sweep"
-	"tally/internal/net/frame"
 )
 
 const (
@@ -32,11 +30,10 @@ const (
 
 // swept is a framed stream that the sweeper reads.
 type swept struct {
-	*framed
+	framed
 	socket  *sweep.Socket
 	session *session
-	partial []byte        // the start of a frame
-	charged int           // for that frame's whole length
+	partial []byte        // the start of a frame; its capacity is charged to the sender
 	strays  *rate.Limiter // nil until it has sent an invalid command
 	floods  bool
 	owed    atomic.Int64 // the cost of its last flood but the first, as a duration
@@ -51,36 +48,57 @@ type sweeper struct {
 	*Server
 	set      *sweep.Set
 	flooders flooders
+	readers  [sweep.Readers]*sweepReader
+}
 
-	// These belong to the set's goroutine.
-	received []byte // what the entries of gathered point into
-	request  tallyv1.SubmitStreamRequest
-	gathered admission.Batch
-	flooded  time.Time // until when the shared rate of invalid commands is spent
+// sweepReader is what one goroutine gathers in a sweep.
+type sweepReader struct {
+	*sweeper
+	received  []byte   // what the entries of gathered point into,
+	assembled [][]byte // and the frames that came in pieces
+	request   tallyv1.SubmitStreamRequest
+	gathered  admission.Batch
 }
 
 func newSweeper(s *Server) *sweeper {
 	p := &sweeper{Server: s, flooders: flooders{until: map[string]time.Time{}}}
+	for i := range p.readers {
+		p.readers[i] = &sweepReader{sweeper: p}
+	}
 	p.set = sweep.NewSet(sweepPeriod, p.finish)
 	return p
 }
 
 // finish ends a sweep, and returns the time until the voter can use another.
 func (p *sweeper) finish() time.Duration {
-	p.forward()
+	// The voter seals a batch that is due with the first commands that it gets, and the rest would wait for the next.
+	all := &p.readers[0].gathered
+	for _, r := range p.readers[1:] {
+		if all.Full() {
+			p.admission.Pass(all)
+		}
+		all.Take(&r.gathered)
+	}
+	for _, r := range p.readers {
+		r.forward()
+	}
 	if p.Voter == nil {
 		return 0
 	}
 	return p.Voter.UntilBatch()
 }
 
-func (p *sweeper) forward() {
+func (p *sweepReader) forward() {
 	p.admission.Pass(&p.gathered)
-	p.received = p.received[:0]
+	for _, buffer := range p.assembled {
+		freeFrameBuffer(buffer)
+	}
+	clear(p.assembled)
+	p.received, p.assembled = p.received[:0], p.assembled[:0]
 }
 
 // read takes all that a stream has sent.
-func (p *sweeper) read(w *swept) {
+func (p *sweepReader) read(w *swept) {
 	if p.received == nil {
 		p.received = make([]byte, 0, sweepBytes)
 	}
@@ -122,7 +140,7 @@ func (w *swept) watchLine(before uint64) {
 }
 
 // restAfterFlood has a stream pay for the invalid commands that it has sent in this sweep.
-func (p *sweeper) restAfterFlood(w *swept) {
+func (p *sweepReader) restAfterFlood(w *swept) {
 	count := w.session.invalid
 	if count == 0 {
 		return
@@ -133,8 +151,7 @@ func (p *sweeper) restAfterFlood(w *swept) {
 	}
 	if !w.strays.AllowN(now, count) {
 		cost := time.Duration(count) * time.Second / floodRate
-		rest := max(0, p.flooded.Sub(now)) + cost
-		p.flooded = now.Add(rest)
+		rest := p.flooders.spend(cost)
 		if w.floods {
 			w.owed.Store(int64(cost))
 		} else {
@@ -145,20 +162,12 @@ func (p *sweeper) restAfterFlood(w *swept) {
 	}
 }
 
-// firstWait keeps a stream's first request waiting while its name pays for a flood.
-func (p *sweeper) firstWait(w *swept) time.Duration {
-	if w.requests > 0 {
-		return 0
-	}
-	return p.flooders.wait(w.session.submitter)
-}
-
 // take gathers the commands of the requests that these bytes complete.
-func (p *sweeper) take(w *swept, received []byte) error {
+func (p *sweepReader) take(w *swept, received []byte) error {
 	for len(received) > 0 {
 		var raw []byte
 		var err error
-		raw, received, err = w.cut(received)
+		raw, received, err = p.cut(w, received)
 		if raw == nil || err != nil {
 			return err
 		}
@@ -170,44 +179,12 @@ func (p *sweeper) take(w *swept, received []byte) error {
 }
 
 // gather takes one request. All streams share its memory, so nothing may stay there, least of all from one that is malformed.
-func (p *sweeper) gather(w *swept, raw []byte) error {
+func (p *sweepReader) gather(w *swept, raw []byte) error {
 	defer resetRequest(&p.request)
 	if err := decodeRequest(&p.request, raw); err != nil {
 		return err
 	}
-	w.requests++
+	w.requests, w.socket.Wait = w.requests+1, nil
 	w.notePing(&p.request)
 	return w.session.gather(&p.gathered, &p.request)
-}
-
-// cut returns the next frame and what follows it, or keeps the bytes and returns nil if they do not complete one.
-// A frame that comes in pieces is charged to its sender before it gets any memory.
-func (w *swept) cut(received []byte) (raw, rest []byte, err error) {
-	if len(w.partial) == 0 {
-		raw, rest, whole, err := frame.Cut(received, maxRequest)
-		if whole || err != nil {
-			return raw, rest, err
-		}
-	}
-	for {
-		size, err := frame.Size(w.partial, maxRequest)
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case size == len(w.partial):
-			raw, _, _, err = frame.Cut(w.partial, maxRequest)
-			w.session.memory.Release(int64(w.charged))
-			w.partial, w.charged = nil, 0 // gathered entries will point into it
-			return raw, received, err
-		case len(received) == 0:
-			return nil, nil, nil
-		case size > w.charged:
-			if err := w.session.memory.Charge(int64(size - w.charged)); err != nil {
-				return nil, nil, err
-			}
-			w.partial, w.charged = slices.Grow(w.partial, size-len(w.partial)), size
-		}
-		n := min(size-len(w.partial), len(received))
-		w.partial, received = append(w.partial, received[:n]...), received[n:]
-	}
 }

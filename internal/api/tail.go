@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/proofpb"
@@ -31,6 +33,9 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 	defer s.tails.Add(-1)
 	if _, err := admit(ctx, readsAll); err != nil {
 		return err
+	}
+	if request.GetPostings() && (request.GetPacked() || !s.runsLedger) {
+		return connect.NewError(connect.CodeInvalidArgument, `"postings" needs a cluster that runs the ledger, and does not go with "packed"`)
 	}
 	transport.LetPause(ctx)
 	until := uint64(math.MaxUint64)
@@ -117,7 +122,7 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 	if proved {
 		end = min(end, state.GetSize())
 	}
-	records, err := r.readBatch(first, end, request.GetAttachments(), func(k verify.Kind) bool { return proved || request.GetUnproved() || !k.AwaitsStateHash() })
+	records, err := r.readBatch(first, end, request, func(k verify.Kind) bool { return proved || request.GetUnproved() || !k.AwaitsStateHash() })
 	if err == nil && len(records) == 0 {
 		return first, nil
 	}
@@ -142,6 +147,11 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 		response.PackedEntries = record.Entry.Append(response.PackedEntries)
 		(*wire.Writer)(&response.PackedResults).Bytes(record.Result)
 	}
+	if request.GetPostings() {
+		if err := r.addPostings(ctx, response.GetEntries(), records); err != nil {
+			return 0, failure(err)
+		}
+	}
 	end = first + uint64(len(records))
 	anchor, anchorErr := r.store.Anchor(first)
 	proof, proofErr := r.store.ProveConsistency(store.EntryTree, end, r.view.Size)
@@ -154,7 +164,7 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 }
 
 // readBatch reads about tailBatchBytes at most, and stops at the first entry that is not wanted.
-func (r reading) readBatch(from, to uint64, attachments bool, wanted func(verify.Kind) bool) (records []store.Record, err error) {
+func (r reading) readBatch(from, to uint64, request *tallyv1.TailRequest, wanted func(verify.Kind) bool) (records []store.Record, err error) {
 	const overhead = 128
 	size := 0
 	err = r.store.Records(from, to, func(_ uint64, record store.Record) error {
@@ -163,8 +173,11 @@ func (r reading) readBatch(from, to uint64, attachments bool, wanted func(verify
 			return errBatchFull
 		}
 		size += overhead + len(e.Command) + len(e.Attachment) + len(record.Result)
-		if e.Withheld != nil && attachments {
+		if e.Withheld != nil && request.GetAttachments() {
 			size += int(e.Withheld.Size)
+		}
+		if request.GetPostings() { // Those of a leg take up to six times its bytes.
+			size += 6 * len(e.Command)
 		}
 		records = append(records, record)
 		if size >= tailBatchBytes {

@@ -20,10 +20,11 @@ type recentSlot struct {
 }
 
 // farBehind reports that a peer is catching up, and will not reach this voter's next batches while it keeps them.
-// The feed brings them to it later, and needs the room on the link. One that the quorum may need gets them anyway.
+// The feed brings them to it later, and needs the room on the link. While this voter is stalled the quorum may need the peer,
+// which then gets them if it can be retold what it lacks. Any other could not use them, and they would lengthen the stall.
 func (c *Core) farBehind(seat int) bool {
 	s := c.statusOf(seat)
-	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() {
+	if s == nil || s.Ready || len(c.recent) == 0 || c.since(c.progress.at) > c.margin() && !s.Certified.Before(c.recent[0].At) {
 		return false
 	}
 	// Over a slow link its status is old news, and it may be nearer than that says.

@@ -24,6 +24,7 @@ const (
 // Counts are totals since the process started.
 type Counts struct {
 	Certificates, Terms, Hedges, SlowDecisions uint64
+	SecondCopies                               uint64 // of batches, passed on or sent again
 }
 
 // SeatReport is what a voter knows of one seat's holder.
@@ -52,6 +53,9 @@ type Report struct {
 	Loss       rollback.Loss
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
+	CutEvery time.Duration // under load
+	Delay time.Duration // by which its host holds it up
+	Falters bool // see [policy.Steadiness]
 	IDs        int
 	Clock      ClockReport
 	Seats      [seats]SeatReport
@@ -74,7 +78,10 @@ func (c *Core) Report() Report {
 	r := Report{
 		Membership: c.members, Seat: c.me, Leader: c.term.plan.Leader, Admitted: c.admitted(), Term: c.term.number,
 		Certified: c.base.tail, Quiet: c.since(c.progress.at), Latency: c.progress.latency, IDs: c.window.size, Counts: c.counts,
-		Clock: c.clockReport(), Loss: c.guard.WeighLoss(),
+		Clock: c.clockReport(), Loss: c.guard.WeighLoss(), CutEvery: c.paced().Cut,
+	}
+	if c.seated() {
+		r.Delay, r.Falters = c.delayOf(c.me), c.pauses.own.Falters(c.now.Mono)
 	}
 	if c.journal.started() {
 		r.Key = c.key

@@ -12,8 +12,14 @@ const Paths = 3
 // late reports that the link to a seat takes far longer than it has been seen to.
 func (c *Core) late(seat int) bool { return c.roundTrip(c.me, seat) > c.usual(seat) }
 
+// lateToThird is late for the third voter's link to a seat.
+func (c *Core) lateToThird(seat int) bool {
+	other := third(c.me, seat)
+	return c.roundTrip(other, seat) > c.distance(other, seat)+c.cfg.Timing.Jump()
+}
+
 // usual is the longest round trip to a seat that is not late.
-func (c *Core) usual(seat int) time.Duration { return c.peers[seat].quickest + c.cfg.Timing.Patience/2 }
+func (c *Core) usual(seat int) time.Duration { return c.peers[seat].quickest + c.cfg.Timing.Jump() }
 
 // waitsFor reports that nothing will be decided soon without a seat, because the third voter has fallen silent.
 func (c *Core) waitsFor(seat int) bool {

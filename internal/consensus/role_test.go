@@ -209,3 +209,42 @@ func TestADiskThatNoNotaryVouchesForIsOnlyPresentAtAnUnattendedStart(t *testing.
 		}
 	}
 }
+
+// The seat's holder may have the same notary, and its votes must not wait behind a candidate's calls.
+func TestACandidateCallsItsNotaryOnlyWhenSomethingRestsOnThat(t *testing.T) {
+	t.Parallel()
+	log := logtest.New("quiet candidate")
+	standing := rollback.Standing{Key: verify.PublicKey{1}, Cause: rollback.CauseNoMark, Notarised: rollback.Notarised{Binding: notary.Binding{Record: notary.RecordID{1}}}}
+	core := must(New(Config{
+		Identity: "spare", Standing: standing, Keys: []verify.PublicKey{standing.Key}, Trust: verify.NewTrust(log.History()),
+		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(1, 1)), Timing: DefaultTiming(),
+	}, nil, Clock{}))
+	seated := log.Membership
+	seated.Epoch, seated.Seats[1].Identity, seated.Seats[1].Key = 1, "spare", standing.Key
+	for _, step := range []struct {
+		name  string
+		do    func()
+		calls bool
+	}{
+		{"its start", func() {}, true},
+		{"a block", func() { core.write(Certified{}); core.await() }, false},
+		{"a new connection", func() { core.Connecting(Clock{}) }, true},
+		{"another block", func() { core.write(Certified{}); core.await() }, false},
+		{"its swap", func() { core.takeMembership(&link{cluster: core.cluster, members: seated}) }, true},
+	} {
+		step.do()
+		called := false
+		for out := core.output(); out.Sync || out.Notarise != nil; out = core.output() {
+			if out.Sync {
+				core.Synced(Clock{})
+			}
+			if out.Notarise != nil {
+				called = true
+				core.Notarised(Clock{})
+			}
+		}
+		if called != step.calls {
+			t.Errorf("after %s, called is %v", step.name, called)
+		}
+	}
+}

@@ -23,13 +23,17 @@ func (c *Core) hear(seat int) {
 	p.heard = now
 }
 
+// jitter is how late a seat's holder may be while it is healthy. It is zero for NoLeader.
+func (c *Core) jitter(seat int) time.Duration {
+	if seat == NoLeader {
+		return 0
+	}
+	return c.cfg.Timing.Jitter(c.peers[seat].noise, c.now.Mono)
+}
+
 // margin is the silence or extra delay that is taken as the leader's fault.
 func (c *Core) margin() time.Duration {
-	var noise policy.Noise
-	if leader := c.term.plan.Leader; leader != NoLeader {
-		noise = c.peers[leader].noise
-	}
-	return c.cfg.Timing.Margin(noise, c.quickest(), c.now.Mono)
+	return c.cfg.Timing.Margin(c.jitter(c.term.plan.Leader), c.quickest())
 }
 
 func (c *Core) quickest() time.Duration {
@@ -50,22 +54,31 @@ func (c *Core) Mending(now Clock, identity string) {
 		return
 	}
 	c.peers[seat].heard = now.Mono
-	c.CrowdedUntil(now.Mono + 2*c.cfg.Timing.Silence)
+	c.progress.mendingUntil = now.Mono + 2*c.cfg.Timing.Silence
 }
 
-func (c *Core) queueing() policy.Queueing {
-	return policy.Queueing{Deaf: c.since(c.progress.deafAt), Crowded: c.now.Mono < c.progress.crowdedUntil}
+func (c *Core) crowded() bool {
+	return c.now.Mono < max(c.progress.crowdedUntil, c.progress.mendingUntil)
+}
+
+func (c *Core) queueing(seat int) policy.Queueing {
+	return policy.Queueing{Deaf: c.since(c.progress.deafAt), Jitter: c.jitter(seat), Crowded: c.crowded()}
 }
 
 func (c *Core) silent(seat int) bool {
-	p, limit := &c.peers[seat], c.margin()
+	p, limit := &c.peers[seat], c.cfg.Timing.Margin(c.jitter(seat), c.quickest())
 	switch {
-	case c.queueing().Crowded:
+	case c.crowded():
 		limit = max(limit, c.cfg.Timing.Patience)
 	case seat == c.term.plan.Leader:
-		limit = c.cfg.Timing.Absence(p.noise, c.quickest(), c.now.Mono)
+		limit = c.cfg.Timing.Absence(c.jitter(seat), c.quickest())
 	}
 	return c.since(p.heard) > limit+c.restSlack()
+}
+
+// absent reports that a seat is silent, and that the third voter says so too or cannot have said otherwise yet.
+func (c *Core) absent(seat int) bool {
+	return c.silent(seat) && (c.peers[third(c.me, seat)].status.Relay[seat] || c.since(c.peers[seat].statusAt) < c.margin()+c.cfg.Timing.Patience)
 }
 
 // LinkDown says that the last connection from a transport identity has ended, so that its silence need not be waited out.

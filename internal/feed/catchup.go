@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -10,161 +11,190 @@ import (
 
 const (
 	// farBehind is the gap, in entries, beyond which a node fetches from several sources.
-	farBehind  = 100_000
-	maxSources = 4
-	// Sources take turns with stretches of about spanBytes. Each runs on to a certificate, so short
-	// ones waste bytes; long ones do not fit the inbox, and leave the other sources idle.
-	spanBytes = 12 << 20
-	firstSpan = 8192
-	// A pass is this many turns of each source. Then the span is fitted to the entries' size anew.
-	passTurns = 16
+	farBehind = 100_000
+	// A source is asked for about spanBytes at a time. Each range runs on to a certificate, so short
+	// ones waste bytes; long ones do not fit their inbox, and leave the source idle.
+	spanBytes = inboxBytes / 2
+	// firstSpan is the entries of a range while neither their size nor the sources' pace is known.
+	firstSpan = 1024
 	// shortestLap is the fewest entries that are worth a round trip.
 	shortestLap = 256
-	// stretchTime is how long one source may hold up the others.
-	stretchTime = time.Second
+	// A short lap is shared out too, in spans of at least a leastShare of the usual one.
+	leastShare = 6
+	// A learner's log is followed for tailTime after a fetch, unless it stands still for tailSilence.
+	tailTime, tailSilence = time.Second, 100 * time.Millisecond
+	// While a fetch waits, it looks for late ranges every lateCheck. After jamTime it frees the sources whose inboxes are full, and after stallTime it ends.
+	lateCheck, jamTime, stallTime = 10 * time.Millisecond, 250 * time.Millisecond, time.Minute
 )
 
 var errNoSource = errors.New("no source that answers has the next entries")
 
-// fetchFrom fetches side by side from the best of sources, and drops any that fails.
-func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) error {
-	from := n.cfg.Log.Head().Size
-	f := fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan}
+// fetchFrom fetches side by side from the sources, and drops any that fails.
+func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) (*fetch, error) {
+	from, began := n.cfg.Log.Head().Size, time.Now()
+	f := &fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan, news: make(chan struct{}, 1)}
+	err := f.run(sources)
+	n.logGain("fetched a gap in the log", sources, from, began, err, "waited", f.waited.Round(time.Millisecond))
+	return f, err
+}
+
+func (f *fetch) run(sources []*source) error {
+	n := f.node
 	var holders []Holder
 	for _, s := range sources {
-		if !s.Thin || s.Oldest > from {
+		if !s.Thin || s.Oldest > f.at {
 			holders = append(holders, s.holder())
 		}
 	}
 	if err := n.checkGone(holders); err != nil {
 		return err
 	}
-	f.choose(sources)
-	for len(f.lanes) > 0 {
-		to := f.goal()
-		if f.at >= to {
+	for _, s := range sources {
+		if s.holds(f.at) {
+			f.lanes, f.to = append(f.lanes, n.newLane(s, f.news)), max(f.to, s.Size)
+		}
+	}
+	defer f.abandon(func(*claim) bool { return true })
+	for f.dropSpent(); len(f.lanes) > 0 && f.stalled < stallTime; f.dropSpent() {
+		if f.to = f.goal(); f.at >= f.to {
 			return nil
 		}
-		culprit, err := f.pass(min(to, f.at+passTurns*f.span*uint64(len(f.lanes))))
-		if errors.Is(err, errLocal) {
+		f.assign()
+		next := slices.IndexFunc(f.claims, func(c *claim) bool { return c.From <= f.at && c.ready() })
+		if next < 0 {
+			f.await()
+		} else if err := f.take(f.claims[next]); err != nil {
 			return err
-		}
-		if err != nil {
-			if errors.Is(err, errForged) {
-				Complain(n.cfg.Logger, culprit.address, err)
-			}
-			culprit.hangUp()
-			f.lanes = slices.DeleteFunc(f.lanes, func(l *lane) bool { return l == culprit })
 		}
 	}
 	return errNoSource
 }
 
+// fetch closes a gap in laps: the first to what the sources offered, and each later one to what they have gained meanwhile.
 type fetch struct {
-	node    *Node
-	accept  func(verify.Block) error
-	lanes   []*lane
-	at      uint64 // the log is verified this far
-	lapFrom uint64 // where it was when the goal was last set
-	span    uint64
-	// What has been fetched, to tell the mean size of an entry.
+	node      *Node
+	accept    func(verify.Block) error
+	lanes     []*lane
+	claims    []*claim // in the order of their starts; they overlap where one was late
+	news      chan struct{}
+	at        uint64 // the log is verified this far
+	to        uint64 // where the lap ends
+	lapFrom   uint64 // where it began
+	lapBefore uint64 // the length of the lap that ended there
+	span      uint64
+	waited    time.Duration // for the sources
+	stalled   time.Duration // the part of that since the last block
+	// What has been fetched of late, to tell the mean size of an entry.
 	bytes, count uint64
 }
 
-// lane is one source's part in a fetch.
-type lane struct {
-	*source
-	inbox  *inbox
-	latest uint64 // the size of its log when it last sent a block
-}
+func byLatest(a, b *lane) int { return cmp.Compare(a.latest.Load(), b.latest.Load()) }
 
-// newLane starts reading from s.
-func newLane(s *source) *lane {
-	l := &lane{s, newInbox(), s.Size}
-	go l.inbox.fill(s.ctx, s.conn)
-	return l
-}
-
-// choose keeps the sources that hold most of what the best one does.
-func (f *fetch) choose(sources []*source) {
-	var best uint64
-	for _, s := range sources {
-		if s.holds(f.at) {
-			best = max(best, s.Size)
-		}
+// tail follows the source that is furthest on, for a moment. A voter's peers send it their lanes once it is near, and it then
+// needs the feed only until those meet its log. It would fall back out of their reach during each search for new sources.
+func (f *fetch) tail(accept func(verify.Block) error) error {
+	l := slices.MaxFunc(f.lanes, byLatest)
+	if l.latest.Load() > f.at+farBehind/4 {
+		return nil // One source would not gain on such a log.
 	}
-	for _, s := range sources {
-		if len(f.lanes) < maxSources && s.holds(f.at) && s.Size-f.at >= (best-f.at)/4*3 {
-			f.lanes = append(f.lanes, newLane(s))
-		}
+	defer time.AfterFunc(tailTime, l.hangUp).Stop()
+	began := time.Now()
+	err := f.node.stream(l, tailSilence+l.took/2, accept)
+	f.node.logGain("streamed the log", []*source{l.source}, f.at, began, err)
+	if errors.Is(err, errLocal) {
+		return err
 	}
+	return nil
 }
 
-// goal is the size that all sources hold. Once that is reached, it moves on to what they have gained
-// meanwhile, while each such lap is much shorter than the last.
+// goal is the lap's end, as far as any source that is left holds it. Once that is reached, it moves on to the most that one has gained
+// meanwhile, while each such lap is much shorter than one of the last two. Sources send far ahead, so after a long lap
+// their sizes are old, and the next is too short to judge by.
 func (f *fetch) goal() uint64 {
-	offered, latest := uint64(forever), uint64(forever)
+	if f.at < f.to {
+		return min(f.to, slices.MaxFunc(f.lanes, byLatest).latest.Load())
+	}
+	to := f.at
 	for _, l := range f.lanes {
-		offered, latest = min(offered, l.Size), min(latest, l.latest)
+		if latest := l.latest.Load(); latest >= f.at+shortestLap && latest-f.at <= max(f.at-f.lapFrom, f.lapBefore)/2 {
+			to = max(to, latest)
+		}
 	}
-	if f.at < offered || latest < f.at+shortestLap || latest-f.at > (f.at-f.lapFrom)/2 {
-		return offered
-	}
-	for _, l := range f.lanes {
-		l.Size = latest
-	}
-	f.lapFrom = f.at
-	return latest
+	f.lapFrom, f.lapBefore = f.at, f.at-f.lapFrom
+	return to
 }
 
-// pass fetches up to an index. If it fails, it names the source.
-func (f *fetch) pass(to uint64) (*lane, error) {
-	from, stride := f.at, f.span*uint64(len(f.lanes))
-	for i, l := range f.lanes {
-		r := request{From: min(to, from+uint64(i)*f.span), To: to, Span: uint32(f.span), Stride: uint32(stride)}
-		if err := l.ask(r); err != nil {
-			return l, err
+func (f *fetch) abandon(which func(*claim) bool) {
+	f.claims = slices.DeleteFunc(f.claims, func(c *claim) bool {
+		gone := which(c)
+		if gone {
+			c.abandon()
 		}
-	}
-	for turn := uint64(0); f.at < to; turn++ {
-		l := f.lanes[turn%uint64(len(f.lanes))]
-		if err := f.stretch(l, min(to, from+(turn+1)*f.span)); err != nil {
-			return l, err
-		}
-	}
-	f.span = max(16, min(1<<20, spanBytes*f.count/(f.bytes+1)))
-	f.bytes, f.count = 0, 0
-	return nil, nil
+		return gone
+	})
 }
 
-// stretch applies one source's blocks until the log has reached stop.
-func (f *fetch) stretch(l *lane, stop uint64) error {
-	allowed := stretchTime
-	if len(f.lanes) == 1 {
-		allowed = time.Minute
+// dropSpent lets go of the ranges that the log has passed, and of each failed source, unless it sent the next blocks before that.
+func (f *fetch) dropSpent() {
+	f.abandon(func(c *claim) bool { return c.To <= f.at })
+	for _, l := range slices.Clone(f.lanes) {
+		if err := l.failure.Load(); err != nil && !slices.ContainsFunc(f.claims, func(c *claim) bool { return c.lane == l && c.From <= f.at }) {
+			f.drop(l, *err)
+		}
 	}
-	for f.at < stop {
-		began := time.Now()
-		a, err := l.inbox.take(time.After(allowed))
-		allowed -= time.Since(began)
-		if err != nil {
-			return err
-		}
-		l.latest = max(l.latest, a.SourceSize)
-		if a.Serial != l.serial || a.end == nil && a.Certificate.Size <= f.at {
-			continue
-		}
-		block, err := f.node.vetted(a, l.source)
-		if err != nil {
-			return err
-		}
-		if err = f.accept(block); err == nil {
-			f.at = block.Certificate.Size
-		} else if err = judged(err); err != nil {
-			return err
-		}
-		f.at = max(f.at, f.node.cfg.Log.Head().Size)
-		f.bytes, f.count = f.bytes+uint64(a.bytes), f.count+block.Len()
+}
+
+// drop hangs up on a source, and leaves its ranges to the others.
+func (f *fetch) drop(l *lane, cause error) {
+	if errors.Is(cause, errForged) {
+		Complain(f.node.cfg.Logger, l.address, cause)
 	}
+	l.hangUp()
+	f.abandon(func(c *claim) bool { return c.lane == l })
+	f.lanes = slices.DeleteFunc(f.lanes, func(other *lane) bool { return other == l })
+}
+
+// await waits a moment for the sources.
+func (f *fetch) await() {
+	began := time.Now()
+	select {
+	case <-f.news:
+	case <-time.After(lateCheck):
+	}
+	f.waited, f.stalled = f.waited+time.Since(began), f.stalled+time.Since(began)
+	if f.stalled > jamTime { // Where entries grow, a range overflows its inbox, and its source could never take over the one that is late.
+		f.abandon(func(c *claim) bool { return c.From > f.at && c.inbox.full.Load() })
+	}
+}
+
+// take applies the next block of a range. It fails only if this node does.
+func (f *fetch) take(c *claim) error {
+	a, err := c.inbox.takeMerged(nil, f.node.mergedBytes(c.lane.source))
+	if err == nil && a.Certificate.Size > f.at {
+		err = f.apply(a, c.lane.source)
+	}
+	if err == nil || errors.Is(err, errLocal) {
+		return err
+	}
+	f.drop(c.lane, err)
+	return nil
+}
+
+func (f *fetch) apply(a *arrival, s *source) error {
+	block, err := f.node.vetted(a, s)
+	if err != nil {
+		return err
+	}
+	if err = f.accept(block); err == nil {
+		f.at, f.stalled = block.Certificate.Size, 0
+	} else if err = judged(err); err != nil {
+		return err
+	}
+	f.at = max(f.at, f.node.cfg.Log.Head().Size)
+	if f.bytes > spanBytes {
+		f.bytes, f.count = f.bytes/2, f.count/2
+	}
+	f.bytes, f.count = f.bytes+uint64(a.bytes), f.count+block.Len()
+	f.span = max(leastShare, min(1<<20, spanBytes*f.count/(f.bytes+1)))
 	return nil
 }

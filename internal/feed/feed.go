@@ -39,7 +39,7 @@ type Config struct {
 
 	// Latency is how long a voter's commands have taken to be saved of late. Serving old entries
 	// slows down when it rises. It may be nil.
-	Latency func() time.Duration
+	Latency pace.Latency
 	// Hints names more voters for Follow to try. It may be nil.
 	Hints func() []string
 	// AwaitsCarried reports that Follow must take nothing until some source has all that a successor inherits. It may be nil.
@@ -99,17 +99,10 @@ func New(cfg Config) *Node {
 func (n *Node) Run(ctx context.Context) error {
 	defer n.stop()
 	if n.cfg.Voter {
-		pace.Govern(ctx, n.observe, n.forVoters, n.forOthers)
+		pace.Govern(ctx, n.cfg.Latency, func() uint64 { return n.cfg.Log.Head().Size }, n.forVoters, n.forOthers)
 	}
 	<-ctx.Done()
 	return nil
-}
-
-func (n *Node) observe() (latency time.Duration, size uint64) {
-	if n.cfg.Latency != nil {
-		latency = n.cfg.Latency()
-	}
-	return latency, n.cfg.Log.Head().Size
 }
 
 // Sources lists the nodes that this one knows of: some learners first, and the voters last.

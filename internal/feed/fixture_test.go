@@ -24,6 +24,7 @@ import (
 type cluster struct {
 	*testing.T
 	network *pkitest.Network
+	pipes   *pipes   // if set, they take the place of sockets
 	ports   sync.Map // from the address that a node goes by to the one it listens on
 	far     sync.Map // addresses that are slow to connect to
 	// recommended is the learners that every node names when it is asked.
@@ -113,13 +114,21 @@ func (c *cluster) start(cfg Config) *testNode {
 	if cfg.Log == nil {
 		cfg.Log = feedtest.NewLog(c.log.Genesis)
 	}
-	t := c.network.Transport(cfg.Name, role)
+	settings := transport.Config{Credentials: c.network.Credentials(cfg.Name, role), Cluster: c.network.Cluster}
+	if c.pipes != nil {
+		settings.Dial = c.pipes.dial
+	}
+	t := transport.New(settings)
 	cfg.Dial, cfg.Logger = c.dialer(t), slog.New(slog.DiscardHandler)
 	cfg.Alarms = alarm.NewBoard(cfg.Logger)
 	cfg.Learners = func() []string { return *cmp.Or(c.recommended.Load(), new([]string)) }
 	n := &testNode{Node: New(cfg), log: cfg.Log.(*feedtest.Log)}
 	t.Handle(transport.Feed, n.Serve)
-	c.ports.Store(cfg.Address, pkitest.Serve(c, t, nil))
+	if c.pipes != nil {
+		c.ports.Store(cfg.Address, c.pipes.serve(c.T, t, cfg.Address))
+	} else {
+		c.ports.Store(cfg.Address, pkitest.Serve(c, t, nil))
+	}
 	ctx, cancel := context.WithCancel(c.Context())
 	var done sync.WaitGroup
 	done.Go(func() { _ = n.Run(ctx) })
@@ -139,6 +148,11 @@ func (c *cluster) dialer(t *transport.Transport) Dialer {
 		}
 		return t.Dial(ctx, port.(string), protocol)
 	}
+}
+
+// open is for tests that only need a source, however long a starved host takes to connect.
+func (c *cluster) open(dial Dialer, address string) *source {
+	return logtest.Must(openWithin(c.Context(), dial, address, 2*time.Minute, false))
 }
 
 func (c *cluster) await(what string, done func() bool) {

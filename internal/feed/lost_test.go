@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tally/internal/feed/feedtest"
-	"tally/internal/testing/kit/logtest"
 )
 
 func TestFullNodesPassOnAnEntryWhoseAttachmentIsLost(t *testing.T) {
@@ -15,12 +14,12 @@ func TestFullNodesPassOnAnEntryWhoseAttachmentIsLost(t *testing.T) {
 	c.copyInto(log, c.log.Blocks)
 	from := c.start(Config{Name: "source", Log: log})
 	offer := func(n *testNode) *source {
-		s := logtest.Must(open(t.Context(), n.cfg.Dial, from.cfg.Address))
+		s := c.open(n.cfg.Dial, from.cfg.Address)
 		context.AfterFunc(t.Context(), s.hangUp)
 		return s
 	}
 	fetching, polling := c.learner("fetching"), c.learner("polling")
-	if err := fetching.fetchFrom([]*source{offer(fetching)}, fetching.log.Accept); err != nil || fetching.log.Head().Size != size {
+	if _, err := fetching.fetchFrom([]*source{offer(fetching)}, fetching.log.Accept); err != nil || fetching.log.Head().Size != size {
 		t.Errorf("a fetch ends at %d: %v", fetching.log.Head().Size, err)
 	}
 	s := offer(polling)

@@ -74,7 +74,7 @@ type offer struct {
 	Voters       []string
 }
 
-// request replaces the connection's previous request. One with From equal to To only stops it.
+// request is answered after the connection's earlier ones. One with From equal to To gets no answer.
 type request struct {
 	Serial   uint32 // echoed, so that blocks of an earlier request can be told apart
 	From, To uint64

@@ -1,20 +1,24 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"tally/internal/feed/local"
+	"tally/internal/hashing"
 	"tally/verify"
 )
 
 const (
-	// A connection is read ahead by this much while earlier blocks are applied.
+	// An answer is read ahead by this much while earlier blocks are applied.
 	inboxBytes  = 16 << 20
 	inboxBlocks = 128
 	// maxArrival is the largest slot behind a block's worth of smaller ones.
@@ -33,6 +37,7 @@ type arrival struct {
 	bytes   int
 	hashing sync.WaitGroup
 	placing sync.WaitGroup
+	checked verify.Block // with no runs; set by placing
 	end     *end
 }
 
@@ -48,7 +53,7 @@ func (a *arrival) add(raw []byte) error {
 	}
 	p := new(piece)
 	a.pieces = append(a.pieces, p)
-	hash := func() { p.run, p.err = verify.ParseRun(raw) }
+	hash := func() { p.run, p.err = hashing.ParseRun(raw) }
 	if a.bytes <= inlineBytes {
 		hash()
 	} else {
@@ -66,10 +71,17 @@ func (a *arrival) place() {
 	a.placing.Go(func() {
 		a.hashing.Wait()
 		for _, p := range pieces {
-			p.run = p.run.At(index)
+			p.run = hashing.At(p.run, index)
 			index += uint64(p.run.Len())
 		}
 	})
+}
+
+// checkAhead does the same for its signatures. A small block's may never be needed, since it merges with the next.
+func (a *arrival) checkAhead(log local.Log) {
+	if a.bytes >= pieceBytes {
+		a.placing.Go(func() { a.checked = verify.Block{Certificate: a.Certificate}.CheckedAhead(log.Head().Trust.History()) })
+	}
 }
 
 // block waits for the hashes. A thin entry hashes like a full one, so only here can it be refused.
@@ -79,7 +91,8 @@ func (a *arrival) block(thin bool, lost verify.Lost) (verify.Block, error) {
 	}
 	a.hashing.Wait()
 	a.placing.Wait()
-	b := verify.Block{First: a.First, Certificate: a.Certificate, Order: a.Order}
+	b := a.checked
+	b.First, b.Certificate, b.Order = a.First, a.Certificate, a.Order
 	for _, p := range a.pieces {
 		if p.err != nil {
 			return verify.Block{}, forged(p.err)
@@ -105,38 +118,45 @@ func (a *arrival) closesEpoch() bool {
 	return run.Len() > 0 && run.Kind(run.Len()-1) == verify.KindMembership
 }
 
-// inbox carries blocks from the goroutine that reads a connection to the one that applies them.
+// inbox carries the blocks of one answer from the goroutine that reads a connection to the one that applies them.
 type inbox struct {
+	ctx      context.Context // the connection's
 	arrivals chan *arrival
 	room     *semaphore.Weighted
-	held     *arrival // taken out, and not merged
-	err      error    // why arrivals was closed
+	full     atomic.Bool // a block waits for room
+	held     *arrival    // taken out, and not merged
+	err      error       // why arrivals was closed
 }
 
-func newInbox() *inbox {
-	return &inbox{arrivals: make(chan *arrival, inboxBlocks), room: semaphore.NewWeighted(inboxBytes)}
+func newInbox(ctx context.Context) *inbox {
+	return &inbox{ctx: ctx, arrivals: make(chan *arrival, inboxBlocks), room: semaphore.NewWeighted(inboxBytes)}
 }
 
-// fill reads c until it fails.
-func (in *inbox) fill(ctx context.Context, c *conn) {
-	defer close(in.arrivals)
-	for in.err == nil {
-		var a *arrival
-		a, in.err = readArrival(c)
-		if in.err != nil {
+// weight is the room that a block takes. No more than inboxBlocks fit.
+func (a *arrival) weight() int64 { return int64(min(max(a.bytes, inboxBytes/inboxBlocks), inboxBytes)) }
+
+// put waits for room, and drops the block if it is no longer wanted.
+func (in *inbox) put(wanted context.Context, a *arrival) {
+	if wanted.Err() != nil {
+		return
+	}
+	if !in.room.TryAcquire(a.weight()) {
+		in.full.Store(true)
+		defer in.full.Store(false)
+		if in.room.Acquire(wanted, a.weight()) != nil {
 			return
-		}
-		in.err = in.room.Acquire(ctx, int64(min(a.bytes, inboxBytes)))
-		if in.err != nil {
-			return
-		}
-		select {
-		case in.arrivals <- a:
-		case <-ctx.Done():
-			in.err = ctx.Err()
 		}
 	}
+	in.arrivals <- a
 }
+
+// close follows the last put. Even after a whole answer, to take more is an error.
+func (in *inbox) close(err error) {
+	in.err = cmp.Or(err, io.EOF)
+	close(in.arrivals)
+}
+
+func (in *inbox) waiting() bool { return in.held != nil || len(in.arrivals) > 0 }
 
 func readArrival(c *conn) (*arrival, error) {
 	a := new(arrival)
@@ -177,23 +197,29 @@ func (in *inbox) take(timeout <-chan time.Time) (*arrival, error) {
 		if !open {
 			return nil, in.err
 		}
-		in.room.Release(int64(min(a.bytes, inboxBytes)))
+		in.room.Release(a.weight())
 		return a, nil
 	case <-timeout:
 		return nil, errSlow
+	case <-in.ctx.Done():
+		return nil, in.ctx.Err()
 	}
 }
 
-// takeMerged is take, and also merges the small blocks that are already waiting. So a node
+// takeMerged is take, and also merges the blocks that are already waiting, up to a size. So a node
 // that is short of CPU checks fewer signatures.
-func (in *inbox) takeMerged() (*arrival, error) {
-	a, err := in.take(nil)
+func (in *inbox) takeMerged(timeout <-chan time.Time, most int) (*arrival, error) {
+	a, err := in.take(timeout)
 	if err != nil {
 		return nil, err
 	}
-	for a.end == nil && a.bytes < pieceBytes && len(in.arrivals) > 0 {
-		b, _ := in.take(nil) // one is waiting
-		if b.end != nil || b.Serial != a.Serial || b.First != a.Certificate.Size || !local.Mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
+	for a.bytes < most && len(in.arrivals) > 0 {
+		b, err := in.take(nil) // one is waiting
+		if err != nil {
+			return nil, err
+		}
+		if b.First != a.Certificate.Size || b.bytes > most ||
+			!local.Mergeable(a.Certificate, b.Certificate) || a.closesEpoch() {
 			in.held = b
 			break
 		}

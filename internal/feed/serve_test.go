@@ -7,7 +7,6 @@ import (
 
 	"tally/internal/feed/local"
 	"tally/internal/net/pki"
-	"tally/internal/testing/kit/logtest"
 )
 
 func TestANameHasFewSingleEntriesReadAtOnce(t *testing.T) {
@@ -24,7 +23,7 @@ func TestANameHasFewSingleEntriesReadAtOnce(t *testing.T) {
 	const requests = 12
 	dial, answers := c.dialer(c.network.Transport("greedy", pki.Learner)), make(chan any, requests)
 	for range requests {
-		s := logtest.Must(open(t.Context(), dial, voter.cfg.Address))
+		s := c.open(dial, voter.cfg.Address)
 		s.patience = 0
 		if err := s.ask(request{From: 1, To: 2, Bare: true}); err != nil {
 			t.Fatal(err)

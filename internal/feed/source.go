@@ -30,19 +30,20 @@ type source struct {
 	hangUp  context.CancelFunc
 	serial  uint32
 	took    time.Duration // to open it, which is a few round trips
+	spares  []string      // the learners that it recommends, if one voter has called another
 }
 
 // open connects to a node and reads its offer. The connection lasts until hangUp, or the end of ctx.
 func open(ctx context.Context, dial Dialer, address string) (*source, error) {
-	return openWithin(ctx, dial, address, offerTime)
+	return openWithin(ctx, dial, address, offerTime, false)
 }
 
-func openWithin(ctx context.Context, dial Dialer, address string, limit time.Duration) (*source, error) {
+func openWithin(ctx context.Context, dial Dialer, address string, limit time.Duration, asVoter bool) (*source, error) {
 	s, began := &source{address: address}, time.Now()
 	s.ctx, s.hangUp = context.WithCancel(ctx)
 	timeout := time.AfterFunc(limit, s.hangUp)
 	defer timeout.Stop()
-	if err := s.greet(dial); err != nil {
+	if err := s.greet(dial, asVoter); err != nil {
 		s.hangUp()
 		return nil, err
 	}
@@ -50,7 +51,7 @@ func openWithin(ctx context.Context, dial Dialer, address string, limit time.Dur
 	return s, nil
 }
 
-func (s *source) greet(dial Dialer) error {
+func (s *source) greet(dial Dialer, asVoter bool) error {
 	tc, err := dial(s.ctx, s.address, transport.Feed)
 	if err != nil {
 		return err
@@ -59,6 +60,13 @@ func (s *source) greet(dial Dialer) error {
 	s.patience = sourcePatience
 	if err := s.write(nil, ask{}); err != nil {
 		return err
+	}
+	// The survey goes out before the offer is back, and so costs no round trip.
+	surveys := asVoter && tc.Peer.Roles.Has(pki.Voter)
+	if surveys {
+		if err := s.write(nil, survey{}); err != nil {
+			return err
+		}
 	}
 	m, err := s.read()
 	if err != nil {
@@ -70,26 +78,41 @@ func (s *source) greet(dial Dialer) error {
 		return unexpected(m)
 	}
 	s.Voter = s.Voter && tc.Peer.Roles.Has(pki.Voter)
+	if surveys {
+		return s.readSpares()
+	}
 	return nil
 }
 
-// openAll asks several nodes at once. It returns soon after the first useful offer, or when all
-// have answered. The connections last until ctx ends, which the caller must see to.
-func (n *Node) openAll(ctx context.Context, addresses []string, useful func(offer) bool) []*source {
-	return n.search(ctx, addresses, func(s *source) bool { return useful(s.offer) })
+func (s *source) readSpares() error {
+	m, err := s.read()
+	if err != nil {
+		return err
+	}
+	list, ok := m.(census)
+	if !ok {
+		return unexpected(m)
+	}
+	s.spares = list[:min(len(list), maxAsked)]
+	return nil
 }
 
-// search is openAll for a caller that also goes by who made the offer.
-func (n *Node) search(ctx context.Context, addresses []string, useful func(*source) bool) (sources []*source) {
-	addresses = addresses[:min(len(addresses), maxAsked)]
-	answers := make(chan *source, len(addresses))
+// search asks several nodes at once. It returns soon after the first useful offer, or when all
+// have answered. The connections last until ctx ends, which the caller must see to.
+func (n *Node) search(ctx context.Context, addresses []string, useful func(*source) bool) []*source {
 	limit := offerTime
 	if n.searches.Add(1)%3 == 0 {
 		limit = longOfferTime
 	}
+	return n.searchWithin(ctx, addresses, limit, useful)
+}
+
+func (n *Node) searchWithin(ctx context.Context, addresses []string, limit time.Duration, useful func(*source) bool) (sources []*source) {
+	addresses = addresses[:min(len(addresses), maxAsked)]
+	answers := make(chan *source, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			s, _ := openWithin(ctx, n.cfg.Dial, address, limit) // a node that does not answer is no source
+			s, _ := openWithin(ctx, n.cfg.Dial, address, limit, n.cfg.Voter) // a node that does not answer is no source
 			answers <- s
 		}()
 	}

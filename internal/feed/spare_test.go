@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
+	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 // laggingVoter has two voters and two learners with a long log. It returns the learners, and a function
@@ -53,6 +56,85 @@ func TestVoterFetchesAWideGapFromLearners(t *testing.T) {
 	_, catchUp := c.laggingVoter()
 	holdOldEntries(t.Context(), c.voters, func() {})
 	catchUp()
+}
+
+// wideGap has two voters and a learner with a log of a minute, and the third voter with none of it.
+func (c *cluster) wideGap() (lagging, learner *testNode, size uint64) {
+	seats := c.log.Membership.Seats
+	c.voter(seats[0])
+	c.voter(seats[1])
+	size = c.certify(func(l *logtest.Log) {
+		for range 60 {
+			l.Tail.Time += 1000
+			l.Fill(500)
+		}
+	})
+	learner = c.learner("first")
+	c.copyInto(learner.log, c.log.Blocks)
+	c.recommended.Store(&[]string{learner.cfg.Address})
+	return c.emptyVoter(seats[2]), learner, size
+}
+
+func (c *cluster) wantVotersSpared() {
+	c.Helper()
+	for _, v := range c.voters {
+		if served := v.log.Served.Load(); served > 0 {
+			c.Errorf("voter %s served %d entries", v.cfg.Name, served)
+		}
+	}
+}
+
+func TestVotersServeNoneOfAWideGapThatALearnerHolds(t *testing.T) {
+	inSimulatedTime(t, func(t *testing.T, c *cluster) {
+		lagging, learner, size := c.wideGap()
+		c.far.Store(learner.cfg.Address, 4*offerGrace)
+		go func() { _ = lagging.Follow(t.Context(), lagging.log.Accept) }()
+		c.awaitSize(size, lagging)
+		c.wantVotersSpared()
+		if served := learner.log.Served.Load(); served != int64(size) {
+			t.Errorf("the learner served %d entries for a gap of %d", served, size)
+		}
+	})
+}
+
+func TestAVoterDoesNotBlameLearnersForItsOwnPause(t *testing.T) {
+	inSimulatedTime(t, func(t *testing.T, c *cluster) {
+		lagging, learner, size := c.wideGap()
+		paused, resume := context.WithCancel(t.Context())
+		learner.log.Spoil.Store(new(func(s *local.Span) { // as if the rest did not fit the voter's inbox
+			if s.First > 0 {
+				<-paused.Done()
+			}
+		}))
+		var asked atomic.Bool
+		holdOldEntries(paused, c.voters, func() { asked.Store(paused.Err() != nil) })
+		go func() {
+			_ = lagging.Follow(t.Context(), func(b verify.Block) error {
+				wait.Sleep(paused, paceTime*5/4)
+				defer resume()
+				return lagging.log.Accept(b)
+			})
+		}()
+		if c.awaitSize(size, lagging); asked.Load() {
+			t.Error("it turned to the voters")
+		}
+	})
+}
+
+func TestALearnerThatComesLateTakesOverFromTheVoters(t *testing.T) {
+	inSimulatedTime(t, func(t *testing.T, c *cluster) {
+		lagging, learner, size := c.wideGap()
+		port, _ := c.ports.LoadAndDelete(learner.cfg.Address)
+		var requests atomic.Int32
+		holdOldEntries(t.Context(), c.voters, func() {
+			requests.Add(1)
+			time.AfterFunc(wideGrace, func() { c.ports.Store(learner.cfg.Address, port) })
+		})
+		go func() { _ = lagging.Follow(t.Context(), lagging.log.Accept) }()
+		if c.awaitSize(size, lagging); int(requests.Load()) > len(c.voters) {
+			t.Errorf("it found the learner only after the voters had failed, and %d requests to them", requests.Load())
+		}
+	})
 }
 
 func TestBadLearnersCannotKeepAVoterOut(t *testing.T) {
@@ -101,5 +183,40 @@ func TestALearnerThatCallsItselfAVoterCannotKeepAVoterOut(t *testing.T) {
 	c.awaitSize(size, lagging)
 	if _, voters := lagging.knownSources(); slices.Contains(voters, address) {
 		t.Errorf("the voter takes the liar for one of the voters %v", voters)
+	}
+}
+
+func TestAVoterStaysWithItsLearnerAfterTheGapAndThenTurnsToTheVoters(t *testing.T) {
+	c := newCluster(t)
+	lagging, learner, _ := c.wideGap()
+	c.await("a fetch is followed by what the learner has gained", func() bool { // A slow host may take it for silent.
+		c.fill(1)
+		c.copyInto(learner.log, c.log.Blocks)
+		s, err := open(t.Context(), lagging.cfg.Dial, learner.cfg.Address)
+		if err != nil {
+			return false
+		}
+		defer s.hangUp()
+		fetched, err := lagging.fetchFrom([]*source{s}, lagging.log.Accept)
+		size := c.fill(1)
+		c.copyInto(learner.log, c.log.Blocks)
+		return err == nil && fetched.tail(lagging.log.Accept) == nil && lagging.log.Head().Size == size
+	})
+	c.fill(2 * worthLogging)
+	c.copyInto(learner.log, c.log.Blocks)
+	go func() { _ = lagging.Follow(t.Context(), lagging.log.Accept) }()
+	c.awaitSize(c.fill(1), lagging)
+}
+
+func TestNeitherAStragglerNorABoasterSetsTheNextLap(t *testing.T) {
+	t.Parallel()
+	f := fetch{at: 100_000}
+	for _, latest := range []uint64{100_100, 109_000, 110_000, 1 << 40} {
+		l := new(lane)
+		l.latest.Store(latest)
+		f.lanes = append(f.lanes, l)
+	}
+	if to := f.goal(); to != 110_000 {
+		t.Errorf("the sources go on to %d", to)
 	}
 }

@@ -14,6 +14,8 @@ type Vetter interface {
 	Inquire(addresses []string) (await func(context.Context))
 	// MayProve is false for a source whose log ends too early for its next blocks to be believed.
 	MayProve(address string, peer pki.Identity, size uint64) bool
+	// Doubts reports whether Vouches would ask for a proof.
+	Doubts(c verify.Certificate, address string, peer pki.Identity) bool
 	// Vouches reports whether a source's certificate can be believed.
 	Vouches(ctx context.Context, c verify.Certificate, address string, peer pki.Identity) bool
 }
@@ -30,6 +32,17 @@ func (n *Node) searchVetted(ctx context.Context, known, addresses []string, usef
 	sources := n.search(ctx, addresses, func(s *source) bool { return useful(s) && mayProve(s) })
 	await(ctx)
 	return slices.DeleteFunc(sources, func(s *source) bool { return !mayProve(s) })
+}
+
+// mergedBytes is how much of a source's log to take under one certificate. Each of a past epoch costs a connection for its proof.
+func (n *Node) mergedBytes(s *source) int {
+	const underOneProof = 8 << 20
+	era := n.cfg.Log.Head().Trust.Era()
+	next := verify.Certificate{Tail: verify.Tail{Cluster: era.Cluster, Epoch: era.Membership.Epoch}}
+	if n.cfg.Vetter != nil && n.cfg.Vetter.Doubts(next, s.address, s.Peer) {
+		return underOneProof
+	}
+	return 0
 }
 
 // vetted is an arrival's block, unless retired keys may have made it.

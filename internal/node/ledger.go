@@ -2,12 +2,52 @@ package node
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"tally/internal/net/transport"
+	"tally/internal/references"
+	"tally/internal/references/keeper"
+	"tally/internal/replica"
+	"tally/internal/retention"
 	"tally/ledger"
 	"tally/machine"
+	"tally/verify"
 )
+
+// openRuns comes before the replica opens, whose replay may pass runs that have no files.
+func (n *node) openRuns() (*keeper.Keeper, error) {
+	limits, err := n.Settings.Limits()
+	if err != nil {
+		return nil, err
+	}
+	return keeper.New(keeper.Config{
+		FS: n.FS, Dir: n.Settings.Data, Name: n.name, Voter: n.isVoter(), Memory: limits.Memory,
+		View:    func() *replica.View { return n.replica.View() },
+		ReadRun: func(rows []references.Row, number uint64) []references.Row { return n.replica.ReadRun(rows, number) },
+		Log:     func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },
+		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
+			return n.transport.Dial(ctx, address, transport.Runs)
+		},
+		Sources: n.sources, Archive: n.keeper.Archive, Alarms: n.alarms, Logger: n.Logger,
+	})
+}
+
+// holder answers for the data folder, with a voter's runs.
+func (n *node) holder() retention.Holder {
+	h := n.keeper.Holder()
+	if n.isVoter() {
+		h.Runs = func() (*references.Catalog, error) {
+			if view := n.replica.View(); view.Applied {
+				return view.Runs, nil
+			}
+			return nil, errors.New("it has no state yet, and so does not know which runs of references it needs")
+		}
+	}
+	return h
+}
 
 // cutMemory is how long the alarm outlasts the last cut, if the bound stays as it is.
 const cutMemory = 24 * time.Hour
@@ -47,5 +87,5 @@ func (n *node) checkCut() {
 	n.alarms.Raise(code,
 		fmt.Sprintf("the ledger holds its bound of %d references, so those of %s reach back %v and not 90 days; older dates are refused",
 			cut.Bound, bytes.TrimRight(cut.Name[:], "\x00"), reach.Round(time.Second)),
-		"If every node has 46 bytes to spare for each further reference, raise the bound with tally bounds references=N.")
+		"Raise the bound with tally bounds references=N. Each further reference takes 37 bytes of every voter's disk, and 3.4 of its memory.")
 }

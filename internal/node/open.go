@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tally/internal/api"
+	"tally/internal/base/hostport"
 	"tally/internal/base/wait"
 	"tally/internal/feed"
 	"tally/internal/net/transport"
@@ -35,9 +36,15 @@ func (n *node) open(ctx context.Context) (err error) {
 	if err := n.openStore(ctx, peers); err != nil {
 		return err
 	}
+	if n.isVoter() {
+		n.earlyIDs = voter.ReadIDsEarly(n.store, n.Genesis)
+	}
+	if n.runs, err = n.openRuns(); err != nil {
+		return err
+	}
 	if n.replica, err = replica.Open(ctx, replica.Config{
 		Genesis: n.Genesis, Store: n.store, Retention: n.keeper, FS: n.FS, Dir: s.Data, Machine: n.Machine,
-		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2),
+		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2), KeepRuns: n.runs.Keep,
 		Log: func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },
 		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
 			return n.transport.Dial(ctx, address, transport.Snapshot)
@@ -46,20 +53,20 @@ func (n *node) open(ctx context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
-	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Budget: n.budget}
+	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Searched: n.runs.Searched, Budget: n.budget, Stages: &n.stages}
 	if n.isVoter() {
 		if n.notary, err = n.openNotaryLink(); err != nil {
 			return err
 		}
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, Clock: n.Clock, OneClock: n.OneClock,
-			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(),
+			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(), Searcher: n.runs, EarlyIDs: n.earlyIDs, Stages: &n.stages,
 			Follow: func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
 			Alarms: n.alarms, Logger: n.Logger,
 		}); err != nil {
 			return err
 		}
-		n.timed.Voter, serving.Voter = n.voter, &n.timed
+		serving.Voter = n.voter
 	}
 	seeds := s.Peers
 	if !n.isVoter() { // A voter is found by its peers.
@@ -124,7 +131,7 @@ func (n *node) openOnceThereIsRoom(ctx context.Context, options store.Options) (
 // hostOf names a node's machine by its kernel's boot, which containers share whatever their addresses.
 // Nodes on loopback addresses can only play separate machines, so each counts as its own.
 func hostOf(address, name string, boot mark.Digest) string {
-	if config.IsLoopback(address) {
+	if hostport.IsLoopback(address) {
 		return name
 	}
 	return fmt.Sprintf("%x", boot)
@@ -157,6 +164,7 @@ func (n *node) close() (err error) {
 		err = errors.Join(err, n.replica.Close())
 	}
 	if n.store != nil {
+		n.earlyIDs.Close()
 		n.keeper.Close()
 		err = errors.Join(err, n.store.Close())
 	}

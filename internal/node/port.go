@@ -19,7 +19,7 @@ type port struct {
 }
 
 func (n *node) openPort(ctx context.Context, listener net.Listener) *port {
-	p := &port{release: n.transport.Hold(admin.Starting(n.stuckAtStart))}
+	p := &port{release: n.transport.Hold(admin.Starting(n.stuckAtStart).Alone())}
 	ctx, p.stop = context.WithCancel(context.WithoutCancel(ctx)) // A voter that is asked to stop first hands over its work.
 	served := make(chan error, 1)
 	go func() {

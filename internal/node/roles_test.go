@@ -34,7 +34,8 @@ var allowed = map[string]pki.Roles{
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
 	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers, "LedgerService/SeekHistory": readers, "LedgerService/FindTime": readers,
-	"LedgerService/FindReference": readers, "LedgerService/GetHold": readers, "LedgerService/GetMandate": readers,
+	"LedgerService/Follow":        readers,
+	"LedgerService/FindReference": readers, "LedgerService/GetHold": readers, "LedgerService/GetMandate": readers, "LedgerService/ListAccounts": readers,
 	"LogService/Lookup": readers, "LogService/Query": readers,
 	// These ask for entry 0, which no client submitted.
 	"LogService/GetEntry": nodes | pki.Reader, "LogService/ProveInclusion": nodes | pki.Reader, "LogService/ProveResult": nodes | pki.Reader,

@@ -2,11 +2,14 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
 	"tally/internal/notary/appointment"
+	"tally/internal/replica"
+	"tally/internal/stage/stagepb"
 	"tally/internal/storage/mark"
 	"tally/verify"
 )
@@ -34,7 +37,8 @@ func (n *node) status() *tallyv1.NodeStatus {
 	if n.voter != nil {
 		voting := n.voter.Status()
 		s.Voter = voterStatus(voting, n.voter.Links(), n.store.Whole())
-		s.Voter.CommitLatency, s.Voter.Notary = n.timed.histogram(), n.notary.status(voting)
+		s.Voter.Notary, s.Voter.Recent = n.notary.status(voting), n.recentLatency()
+		stagepb.Write(s.GetVoter(), n.stages.Read())
 	}
 	mendText(s.ProtoReflect())
 	return s
@@ -42,7 +46,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 
 // processStatus is the part that a notary has too.
 func (n *node) processStatus() *tallyv1.NodeStatus {
-	s := &tallyv1.NodeStatus{Name: n.name, Address: n.Settings.Address, Version: version.String(), StartedMs: n.started.UnixMilli(), ClockMs: time.Now().UnixMilli()}
+	s := &tallyv1.NodeStatus{Name: n.name, Address: n.Settings.Address, Version: version.String(), StartedMs: n.started.UnixMilli(), ClockMs: n.Clock().UnixMilli()}
 	n.addEdgeStatus(s)
 	for _, alarm := range n.alarms.List() {
 		s.Alarms = append(s.Alarms, &tallyv1.Alarm{Code: alarm.Code, Detail: alarm.Detail, Action: alarm.Action, SinceMs: alarm.Since.UnixMilli()})
@@ -66,6 +70,13 @@ func (n *node) notReady() string {
 		return "it votes, but has yet to find the entries before its log in the archive, so another voter may hold their last copy"
 	}
 	return reason
+}
+
+func (n *node) stale(ctx context.Context, limit time.Duration) string {
+	if _, err := n.replica.Fresh(ctx, replica.Freshness{MaxStaleness: limit}); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 func memberships(history *verify.History) []*tallyv1.Membership {

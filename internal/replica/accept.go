@@ -79,11 +79,11 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 	defer r.reading.Unlock()
 	r.watch.busy.Store(0) // So that a wait for the disk does not count.
 	var failure error
-	err := r.store.AppendApplying(v, at, func() (outcomes [][]byte) {
+	err := r.store.AppendApplying(v, at, func(early store.Early) (outcomes [][]byte) {
 		r.watch.busy.Store(b.First + 1)
 		defer r.watch.busy.Store(0)
 		defer r.times.apply.add(time.Now())
-		outcomes, failure = s.applyBlock(b) // The store refuses a block that lacks its outcomes.
+		outcomes, failure = s.applyBlock(b, early) // The store refuses a block that lacks its outcomes.
 		return outcomes
 	})
 	err = cmp.Or(failure, err)

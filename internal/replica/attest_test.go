@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -138,6 +139,31 @@ func TestARowIsProvedBetweenStateHashesOnceTwoVotersAgree(t *testing.T) {
 	w.wantRow(w.learner, 4, "under the new membership")
 }
 
+func TestAReadWaitsForRowsThatAreBeingHashedOnlyIfItNeedsThem(t *testing.T) {
+	w := newAttesting(t, [4]uint64{})
+	w.write(1, w.a, w.b)
+	w.tell(w.b, w.a)
+	w.wantRow(w.a, 1, "with a second voter's word")
+
+	// Countersigning is the last step of hashing an offer's rows.
+	reached, release, key := make(chan struct{}), make(chan struct{}), w.log.Keys[0]
+	w.a.SignWith(func(_ verify.PublicKey, s verify.Statement, cluster verify.ClusterID) (_ [ed25519.SignatureSize]byte, held bool) {
+		close(reached)
+		<-release
+		return [ed25519.SignatureSize]byte(ed25519.Sign(key, s.Text(cluster))), true
+	})
+	w.write(2, w.a, w.b)
+	w.tell(w.b, w.a)
+	go w.a.Attestation()
+	<-reached
+	held := time.AfterFunc(time.Minute, sync.OnceFunc(func() { close(release) }))
+	w.wantRow(w.a, 1, "while the next rows are hashed")
+	held.Reset(10 * time.Millisecond)
+	if got := w.read(t.Context(), w.a, w.a.View().Size); got != 2 {
+		t.Errorf("a read that needs those rows proves %d", got)
+	}
+}
+
 func TestRowsThatDifferAreNeitherAttestedNorServed(t *testing.T) {
 	w := newAttesting(t, [4]uint64{0, 100, 0, 100})
 	w.write(1, w.nodes...)
@@ -185,4 +211,15 @@ func TestAVoterVouchesOnlyForTheSpansThatItKnows(t *testing.T) {
 		t.Errorf("it vouches for %d spans", len(a.Agreed()))
 	}
 	w.wantRow(w.learner, 1, "after the restart")
+}
+
+func TestAVoterWithoutItsListedKeyHashesNoRowsForAStatement(t *testing.T) {
+	w := newAttesting(t, [4]uint64{})
+	w.write(1, w.nodes...)
+	w.a.SignWith(func(verify.PublicKey, verify.Statement, verify.ClusterID) (_ [ed25519.SignatureSize]byte, held bool) {
+		return [ed25519.SignatureSize]byte{}, false
+	})
+	if statement, _, ok := w.a.Endorse(true); ok || len(statement.Spans) > 0 {
+		t.Errorf("it has hashed %d spans, and signs is %v", len(statement.Spans), ok)
+	}
 }

@@ -1,14 +1,23 @@
+//go:build unix
+
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
+	"runtime/pprof"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tally/internal/base/alarm"
+	"tally/internal/hashing"
 	"tally/internal/replica"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
@@ -20,7 +29,7 @@ import (
 	"tally/verify"
 )
 
-// bank is a replica with ten million accounts, and a maker of transfers of 1 KB among them.
+// bank is a replica with ten million accounts of a hundred owners, and a maker of transfers of 1 KB among them.
 type bank struct {
 	cfg     replica.Config
 	replica *replica.Replica
@@ -29,6 +38,8 @@ type bank struct {
 }
 
 const bankAccounts = 10_000_000
+
+func ownerOf(account uint64) string { return "bank-" + strconv.Itoa(int(account/ledger.MaxOpen%100)) }
 
 func newBank(b *testing.B) *bank {
 	k := &bank{log: logtest.New("bank"), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, bankAccounts-1)}
@@ -39,23 +50,22 @@ func newBank(b *testing.B) *bank {
 	k.cfg.Alarms, k.cfg.Store = alarm.NewBoard(k.cfg.Logger), logtest.Must(store.Open(store.Options{Dir: k.cfg.Dir, Genesis: k.log.Genesis}))
 	b.Cleanup(func() { testkit.Must(b, k.cfg.Store.Close()) })
 	k.replica = logtest.Must(replica.Open(b.Context(), k.cfg))
-	upgrade := verify.Amendment{Changes: (*state.Facts)(nil).Upgrade(2, 1000, verify.Hash{1})}
+	upgrade := verify.Amendment{Changes: (*state.Facts)(nil).Upgrade(new(ledger.Ledger).Version(), 1000, verify.Hash{1})}
 	logtest.Must(k.replica.Accept(k.log.Append(verify.Entry{Kind: verify.KindFacts, Command: upgrade.Append(nil)}), nil))
-	logtest.Must(k.replica.Accept(k.block(bankAccounts/ledger.MaxOpen, func(i uint64) ledger.Command {
-		return ledger.Open{Account: i * ledger.MaxOpen, Count: ledger.MaxOpen, Issuing: true}
+	logtest.Must(k.replica.Accept(k.block(bankAccounts/ledger.MaxOpen, func(i uint64) (string, ledger.Command) {
+		return logtest.Issuer, ledger.Open{Account: i * ledger.MaxOpen, Count: ledger.MaxOpen, Issuing: true, Owner: ownerOf(i * ledger.MaxOpen)}
 	}), nil))
 	return k
 }
 
-func (k *bank) block(n int, command func(i uint64) ledger.Command) verify.Block {
+func (k *bank) block(n int, command func(i uint64) (submitter string, _ ledger.Command)) verify.Block {
 	entries, memo := make([]verify.Entry, n), make([]byte, 950)
 	for i := range entries {
-		entries[i] = verify.Entry{Kind: verify.KindCommand, Submitter: logtest.Issuer, Command: command(uint64(i)).Encode(), Attachment: memo}
+		submitter, c := command(uint64(i))
+		entries[i] = verify.Entry{Kind: verify.KindCommand, Submitter: submitter, Command: c.Encode(), Attachment: memo}
 	}
 	k.log.Entries, k.log.Blocks = nil, nil
-	block := k.log.Append(entries...)
-	block.Runs[0] = block.Runs[0].At(block.First) // as the core and the feed hand it over
-	return block
+	return k.log.Append(entries...)
 }
 
 // checkpoint has the state frozen, so that the transfers after it save the pages that they change.
@@ -63,43 +73,65 @@ func (k *bank) checkpoint() verify.Block {
 	return k.log.Append(verify.Entry{Kind: verify.KindCheckpoint})
 }
 
-// awaitFirstHash waits until every row has been hashed once.
-func (k *bank) awaitFirstHash() {
-	for !slices.ContainsFunc(k.replica.Status().Times, func(t replica.Time) bool { return t.Work == "hash" && t.Count > 0 }) {
+func (k *bank) awaitHashes(count int) {
+	for !slices.ContainsFunc(k.replica.Status().Times, func(t replica.Time) bool { return t.Work == "hash" && int(t.Count) >= count }) {
 		time.Sleep(10 * time.Millisecond)
 	}
 }
 
 func (k *bank) transfers(n int) verify.Block {
 	next := func() uint64 { return k.zipf.Uint64() * 2654435761 % bankAccounts }
-	return k.block(n, func(uint64) ledger.Command { return ledger.Transfer{From: next(), To: next(), Amount: 1} })
+	return k.block(n, func(uint64) (string, ledger.Command) {
+		t := ledger.Transfer{From: next(), To: next(), Amount: 1}
+		return ownerOf(t.From), t
+	})
 }
 
-// BenchmarkAccept is the serial work for one entry, whose bytes have left the cache. Run it with -benchtime 400000x.
-func BenchmarkAccept(b *testing.B) {
-	for _, perBlock := range []int{40, 200, 1000} {
-		b.Run(fmt.Sprintf("blocks of %d", perBlock), func(b *testing.B) {
-			k := newBank(b)
+// cpu is the time that a clock of the processor has counted during some work. Unlike the wall's, it leaves out waits for a processor.
+func cpu(clock int32, work func()) time.Duration {
+	var before, after unix.Timespec
+	_ = unix.ClockGettime(clock, &before)
+	work()
+	_ = unix.ClockGettime(clock, &after)
+	return time.Duration(after.Nano() - before.Nano())
+}
+
+// BenchmarkFollow is all that a node does with a second of the log once it has the bytes. It reports the CPU time
+// of an entry in all, and in each stage that runs on one goroutine. Run it with -benchtime 5x.
+func BenchmarkFollow(b *testing.B) {
+	for _, load := range []struct{ rate, perBlock int }{{40_000, 40}, {40_000, 320}, {400_000, 1000}} {
+		b.Run(fmt.Sprintf("rate=%d/block=%d", load.rate, load.perBlock), func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			k, spent := newBank(b), map[string]time.Duration{}
+			stage := func(name string, work func()) {
+				pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { spent[name] += cpu(unix.CLOCK_THREAD_CPUTIME_ID, work) })
+			}
 			logtest.Must(k.replica.Accept(k.checkpoint(), nil))
-			var blocks []verify.Block
-			for made := 0; made < b.N; made += perBlock {
-				if made%100_000 == 0 {
-					blocks = append(blocks, k.checkpoint())
+			k.awaitHashes(1)
+			for second := 0; b.Loop(); second++ {
+				blocks := []verify.Block{k.checkpoint()}
+				for range load.rate / load.perBlock {
+					blocks = append(blocks, k.transfers(load.perBlock))
 				}
-				blocks = append(blocks, k.transfers(perBlock))
+				spent["all"] += cpu(unix.CLOCK_PROCESS_CPUTIME_ID, func() {
+					for i, block := range blocks {
+						testkit.Must(b, k.cfg.Store.Ready())
+						stage("hashing", func() { block.Runs[0] = hashing.At(logtest.Must(hashing.ParseRun(block.Runs[0].Bytes())), block.First) })
+						stage("signatures", func() { block = block.CheckedAhead(k.replica.Trust().History()) })
+						stage("applying", func() { logtest.Must(k.replica.Accept(block, nil)) })
+						stage("results", func() { k.replica.Endorse(false) })
+						if i%(len(blocks)/31) == 0 {
+							stage("rows", func() { k.replica.Endorse(true) })
+						}
+					}
+					k.awaitHashes(second + 2)
+				})
 			}
-			k.awaitFirstHash()
-			b.ReportAllocs()
-			b.ResetTimer()
-			var accepting time.Duration
-			for _, block := range blocks {
-				testkit.Must(b, k.cfg.Store.Ready()) // The wait for the disk is not the caller's work.
-				began := time.Now()
-				logtest.Must(k.replica.Accept(block, nil))
-				accepting += time.Since(began)
+			for name, took := range spent {
+				b.ReportMetric(float64(took)/float64(b.N*load.rate), name+"-ns/entry")
 			}
-			b.ReportMetric(float64(accepting)/float64(b.N), "caller-ns/entry")
-			b.StopTimer()
+			b.ReportMetric(0, "ns/op")
 			testkit.Must(b, k.replica.Close())
 		})
 	}

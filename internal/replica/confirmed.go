@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/state"
 	"tally/verify"
 )
@@ -45,11 +46,12 @@ func (r *Replica) ConfirmedResults(ctx context.Context, size uint64) (*Confirmed
 
 // ConfirmedRows is ConfirmedResults with the rows too, which may trail the results by some milliseconds.
 func (r *Replica) ConfirmedRows(ctx context.Context, size uint64) (*Confirmed, error) {
+	wait.Nudge(r.rowsRead)
 	return r.awaitConfirmed(ctx, size, func(p *Proved) *Confirmed {
 		if p == nil {
 			return nil
 		}
-		if a, rows := r.attestedRows(p); a != nil {
+		if a, rows := r.attestedRows(p, size); a != nil {
 			return &Confirmed{Size: a.Size, Log: a.Log, Time: a.Time, Attestation: a.raw, State: p, Rows: rows}
 		}
 		return nil

@@ -26,6 +26,11 @@ func (r *Replica) Endorse(rows bool) (_ verify.Statement, _ verify.Endorsement, 
 	}
 	own.Epoch = v.Trust.History().Membership().Epoch
 	if rows {
+		// For a voter that is catching up under a new key, that would be a fifth of its work. A candidate keeps up, to be ready for its swap.
+		_, seated := v.Trust.History().Membership().SeatOf(r.cfg.Name)
+		if by, signs := s.sign(own, 0); seated && !signs {
+			return own, by, false
+		}
 		own.Spans = s.changes.At(v.Size, 0).Spans()
 	}
 	by, ok := s.sign(own, len(own.Spans))

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -30,27 +31,41 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 	if s.skippable == retention.Unarchived && s.r.store.HasArchive() { // The node has just learned of the archive.
 		_ = s.settle() // If it fails, the offer says that the snapshot is not archived.
 	}
-	size, unarchived := s.lendable, s.skippable == retention.Unarchived
-	if size == 0 {
+	unarchived := s.skippable == retention.Unarchived
+	if s.lendable == 0 {
 		s.mu.Unlock()
 		return nil, snapshot.Offer{}, nil, errors.New("it has no snapshot to lend yet")
 	}
-	file, err := s.folder.Open(size)
-	s.loans = append(s.loans, size)
+	chain := s.chainToLend()
+	file, err := s.folder.OpenChain(chain)
+	s.loans = append(s.loans, chain.End)
 	s.mu.Unlock()
 	if err != nil {
-		s.giveBack(size, err, 0)
+		s.giveBack(chain, err, 0)
 		return nil, snapshot.Offer{}, nil, err
 	}
 	offer, err := s.offer(file.Manifest, unarchived)
 	if err != nil {
-		s.giveBack(size, nil, 0)
+		s.giveBack(chain, nil, 0)
 		return nil, snapshot.Offer{}, nil, errors.Join(err, file.Close())
 	}
 	return file, offer, func(damage error) {
 		_ = file.Close() // It was only read.
-		s.giveBack(size, damage, loanGrace)
+		s.giveBack(chain, damage, loanGrace)
 	}, nil
+}
+
+// chainToLend goes as far as the archive has come, so that the peer has little log to catch up on. While a loan lasts it
+// goes no further than that one, since a transfer that has broken keeps only the parts that are still the same. It needs mu.
+func (s *snapshots) chainToLend() snapshot.Chain {
+	limit := min(s.skippable, s.r.View().Size)
+	if len(s.loans) > 0 {
+		limit = min(limit, slices.Max(s.loans))
+	}
+	if chain, err := s.folder.Chain(s.lendable, limit); err == nil && chain.End > chain.Base {
+		return chain
+	}
+	return snapshot.Chain{Base: s.lendable, End: s.lendable}
 }
 
 func (s *snapshots) offer(m snapshot.Manifest, unarchived bool) (snapshot.Offer, error) {
@@ -67,14 +82,14 @@ func (s *snapshots) offer(m snapshot.Manifest, unarchived bool) (snapshot.Offer,
 	return o, err
 }
 
-func (s *snapshots) giveBack(size uint64, damage error, grace time.Duration) {
+func (s *snapshots) giveBack(chain snapshot.Chain, damage error, grace time.Duration) {
 	if snapshot.Lost(damage) {
-		s.discard(size, damage)
+		s.discard(chain, damage)
 	}
 	time.AfterFunc(grace, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		i := slices.Index(s.loans, size)
+		i := slices.Index(s.loans, chain.End)
 		s.loans = slices.Delete(s.loans, i, i+1)
 		s.setFloor()
 	})
@@ -88,10 +103,15 @@ func (s *snapshots) Prove(old, size uint64) (p snapshot.Prefix, err error) {
 	return p, err
 }
 
-// discard sets a damaged snapshot aside, so that neither a peer nor a backup meets it again.
-func (s *snapshots) discard(size uint64, damage error) {
+// discard sets a damaged snapshot aside, so that neither a peer nor a backup meets it again. Its deltas are suspected first.
+func (s *snapshots) discard(chain snapshot.Chain, damage error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	damage = errors.Join(damage, s.folder.SetAside(size), s.settle())
+	if chain.Len() > 0 {
+		s.lost.Store(true)
+		damage = errors.Join(damage, s.folder.RemoveDeltas(math.MaxUint64))
+	} else {
+		damage = errors.Join(damage, s.folder.SetAside(chain.Base), s.settle())
+	}
 	s.r.cfg.Alarms.Raise(alarmSnapshot, damage.Error(), "The node replaces it by itself. Check the data disk.")
 }

@@ -254,7 +254,7 @@ func (m *mirror) advance(first uint64, view *View, from source) error {
 
 func (m *mirror) apply(index uint64, record store.Record) error {
 	defer m.r.watch.call(queryCall, "an entry, in the copy for queries", 1)()
-	outcome, err := m.applier.Apply(index, record.Entry)
+	outcome, err := m.applier.Apply(index, record.Entry, record.Entry.Leaf())
 	if err == nil && !bytes.Equal(outcome, record.Result) {
 		return fmt.Errorf("it gives another result for entry %d, %w", index, errDiffers)
 	}

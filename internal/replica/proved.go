@@ -32,6 +32,15 @@ func (p *Proved) Release() {
 	}
 }
 
+// Copy is as for a [state.Checkpoint].
+func (p *Proved) Copy(tables ...string) (*Proved, error) {
+	own, err := p.Checkpoint.Copy(tables...)
+	if err != nil {
+		return nil, err
+	}
+	return &Proved{Checkpoint: own, r: p.r, of: p.of, held: true, agreed: p.agreed}, nil
+}
+
 // Proved returns the newest agreed state, or ErrNoStateHash.
 func (r *Replica) Proved() (*Proved, error) {
 	p, _ := r.newestProved()

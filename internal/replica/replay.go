@@ -31,11 +31,11 @@ func (s *instance) replay(from, to uint64, mayCorrect bool) error {
 	s.firstHashed = target
 	var corrected [][]byte
 	var own *verify.Frontier // of the results, from the first difference that may not be corrected
-	return s.readAhead(from, to, func(index uint64, record store.Record) error {
+	return s.readAhead(from, to, func(index uint64, record hashedRecord) error {
 		if own != nil && index == target {
 			return s.judgeResults(*own, votes)
 		}
-		result, err := s.apply(index, record.Entry)
+		result, err := s.apply(index, record.Entry, record.leaf)
 		s.r.watch.busy.Store(0)
 		switch {
 		case err != nil:
@@ -127,7 +127,7 @@ func (r *Replica) newestCounted(from, to uint64) (size uint64, votes [2]rules.Vo
 const readAheadWork = 4 << 20
 
 // readAhead is the store's Records with the reading on a goroutine of its own. It costs about as much as applying does.
-func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) error) error {
+func (s *instance) readAhead(from, to uint64, yield func(uint64, hashedRecord) error) error {
 	index := from
 	for batch, err := range pipeline.Ahead(context.Background(), s.batches(from, to)) {
 		if err != nil {
@@ -151,22 +151,31 @@ func (s *instance) readAhead(from, to uint64, yield func(uint64, store.Record) e
 	return nil
 }
 
+type hashedRecord struct {
+	store.Record
+	leaf verify.Hash
+}
+
 var errUnwanted = errors.New("the replay has ended")
 
-func (s *instance) batches(from, to uint64) pipeline.Job[[]store.Record] {
-	return func(yield func([]store.Record, error) bool) {
-		var batch []store.Record
+func (s *instance) batches(from, to uint64) pipeline.Job[[]hashedRecord] {
+	return func(yield func([]hashedRecord, error) bool) {
+		var batch []hashedRecord
 		var work int64
 		err := s.r.store.Records(from, to, func(index uint64, record store.Record) error {
-			batch = append(batch, record)
-			work += entryWork(record.Entry)
+			leaf, err := s.r.store.Leaf(index)
+			if err != nil {
+				return err
+			}
+			batch = append(batch, hashedRecord{record, leaf})
+			work += entryWork(&record.Entry)
 			if work < readAheadWork && index+1 < to {
 				return nil
 			}
 			if !yield(batch, nil) {
 				return errUnwanted
 			}
-			batch, work = make([]store.Record, 0, len(batch)), 0
+			batch, work = make([]hashedRecord, 0, len(batch)), 0
 			return nil
 		})
 		if err != nil && !errors.Is(err, errUnwanted) {

@@ -36,7 +36,7 @@ func (s *instance) hash(f *frozen) {
 		s.hashTook.Store(int64(time.Since(started)))
 	}
 	var verdicts chan rules.Verdict
-	keep := s.r.snapshots.reserve(f)
+	plan, keep := s.reserve(f)
 	s.mu.Lock()
 	if keep {
 		defer s.r.snapshots.taking.Store(false)
@@ -56,9 +56,7 @@ func (s *instance) hash(f *frozen) {
 	case v := <-verdicts:
 		if v.Own == own && v.Match() {
 			manifest.Witnesses = witnesses(v)
-			s.work.Add(-f.work)
-			defer s.r.times.snapshot.add(time.Now())
-			s.r.snapshots.take(manifest, f.snapshot)
+			s.save(plan, manifest, f)
 		}
 	case <-time.After(verdictTimeout):
 	case <-s.r.life.Done():
@@ -78,6 +76,7 @@ func (s *instance) describe(c *state.Checkpoint) (m snapshot.Manifest, own verif
 }
 
 func (s *instance) describeWith(log, results verify.Frontier, c *state.Checkpoint) (m snapshot.Manifest, own verify.State, err error) {
+	s.restoring.Wait()
 	defer s.r.watch.call(stateCall, "Digests", slackFor(c.Snapshot.Size()))()
 	if m, err = snapshot.Describe(log, results, c, &s.tables); err != nil {
 		return m, own, err

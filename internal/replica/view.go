@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/references"
 	"tally/internal/state"
 	"tally/verify"
 )
@@ -24,6 +25,8 @@ type View struct {
 	Facts *state.Facts
 	// EntryTime is the newest time that those entries have logged, which trails Time. It is zero before the switch.
 	EntryTime int64
+	// Runs lists the ledger's runs of old references. It is nil while no batch needs a search.
+	Runs *references.Catalog
 	// Floor is the size of the first view that this process let reads see. No earlier process can have shown more.
 	Floor uint64
 	// Next is closed when there is a later view.
@@ -40,7 +43,7 @@ func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
 
 // of adds what the applier has made of the view's entries.
 func (v View) of(a *state.Applier) View {
-	v.Applied, v.Facts, v.EntryTime = true, a.Facts(), a.Time()
+	v.Applied, v.Facts, v.EntryTime, v.Runs = true, a.Facts(), a.Time(), a.Catalog()
 	return v
 }
 

@@ -1,14 +1,15 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/cipher"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
 
+	"tally/internal/references"
 	"tally/machine"
 	"tally/verify"
 )
@@ -38,6 +39,7 @@ type Applier struct {
 	timed     machine.Timed
 	tabled    machine.Tabled // set only by NoteChanges
 	changes   *Changes
+	runs      references.Ledger
 
 	byOwner    bool // the machine sees owners, not credentials
 	submitters submitters
@@ -48,13 +50,13 @@ type Applier struct {
 	wanted int64
 	seeds  cipher.Block
 	step   machine.Step
-	seed   verify.Salt // here, so that it need not be allocated for each entry
-	room   []byte      // for the next outcomes
+	single Outcomes // of Apply
 }
 
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
-	a := &Applier{machine: m, Watch: func(string, int64) func() { return func() {} }}
+	a := &Applier{machine: m, runs: runsOf(m), Watch: func(string, int64) func() { return func() {} }}
+	a.submitters.known = map[string]*submitter{}
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)
@@ -97,10 +99,30 @@ func (a *Applier) Restore(index uint64, facts *Facts, time int64, load func(mach
 	return nil
 }
 
-// Apply returns the entry's outcome as it is stored. An error is a *Failure.
-func (a *Applier) Apply(index uint64, e verify.Entry) (outcome []byte, err error) {
+// Apply returns the entry's outcome as it is stored. leaf is e.Leaf(), which most callers have. An error is a *Failure.
+func (a *Applier) Apply(index uint64, e verify.Entry, leaf verify.Hash) (outcome []byte, err error) {
+	if err = a.Step(&a.single, index, &e, &leaf); err == nil {
+		err = a.AskDue()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(a.single.Take()[0]), nil
+}
+
+// AskDue follows one or more calls of Step, and brings Wanted up to date. An error is a *Failure.
+func (a *Applier) AskDue() (err error) {
+	defer Rescue(a.step.Index, &err)
+	if a.facts.Switched() {
+		a.wanted = a.due()
+	}
+	return nil
+}
+
+// Step is Apply for one of many entries. It adds the outcome to others, and leaves the encoding to whoever takes them.
+func (a *Applier) Step(to *Outcomes, index uint64, e *verify.Entry, leaf *verify.Hash) (err error) {
 	defer Rescue(index, &err)
-	a.step = machine.Step{Index: index, Time: a.time, Lines: a.step.Lines[:0]}
+	a.step = machine.Step{Index: index, Time: a.time, Leaf: *leaf, Lines: a.step.Lines[:0]}
 	if !e.Kind.FromClient() {
 		a.vouched = nil
 	}
@@ -110,29 +132,29 @@ func (a *Applier) Apply(index uint64, e verify.Entry) (outcome []byte, err error
 		result = a.execute(e)
 	case verify.KindFacts:
 		result, err = a.amend(e.Command)
+	case verify.KindSearch, verify.KindRun:
+		a.tellRuns(*e)
 	default:
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if !a.facts.Switched() {
-		return a.keep(verify.Outcome{Result: result}), nil
+		to.add(outcome{}, result, nil)
+		return nil
 	}
-	a.wanted = a.due()
 	if a.tabled != nil {
 		a.changes.note(index, e.Kind, a.tabled.Tables(), a.facts)
 	}
-	o := verify.Outcome{Result: result, Stamped: true, Time: a.time, Lines: a.step.Lines}
-	if e.Kind == verify.KindCommand || len(o.Lines) > 0 {
-		a.seed = verify.Salt{}
-		binary.BigEndian.PutUint64(a.seed[:], index)
-		a.seeds.Encrypt(a.seed[:], a.seed[:])
-		o.Seed = a.seed
+	if err := arrange(a.step.Lines); err != nil {
+		return &Failure{Index: index, Cause: err}
 	}
-	if err := arrange(o.Lines); err != nil {
-		return nil, &Failure{Index: index, Cause: err}
+	seeds := a.seeds
+	if e.Kind != verify.KindCommand && len(a.step.Lines) == 0 {
+		seeds = nil
 	}
-	return a.keep(o), nil
+	to.add(outcome{index: index, time: a.time, seeds: seeds, stamped: true}, result, a.step.Lines)
+	return nil
 }
 
 // Rescue, when deferred, turns a panic of the state machine into a *Failure.
@@ -143,7 +165,10 @@ func Rescue(index uint64, err *error) {
 	}
 }
 
-func (a *Applier) execute(e verify.Entry) (result []byte) {
+func (a *Applier) execute(e *verify.Entry) (result []byte) {
+	if a.submitters.denies(a.facts, e.Submitter) {
+		return denialOf(a.machine)
+	}
 	submitter := e.Submitter
 	if a.byOwner {
 		submitter = verify.Owner(submitter)
@@ -249,18 +274,4 @@ func arrange(lines []verify.Line) error {
 		}
 	}
 	return nil
-}
-
-// keep encodes an outcome, with one allocation for many.
-func (a *Applier) keep(o verify.Outcome) []byte {
-	const usual, slab = 256, 32 << 10
-	if cap(a.room) < usual {
-		a.room = make([]byte, 0, slab)
-	}
-	stored := o.Append(a.room)
-	a.room = stored[len(stored):]
-	if len(stored) == 0 {
-		return nil
-	}
-	return slices.Clip(stored)
 }

@@ -39,7 +39,7 @@ func BenchmarkChanges(b *testing.B) {
 					changes = a.NoteChanges()
 				}
 				apply := func(e verify.Entry) {
-					logtest.Must(a.Apply(size, e))
+					logtest.Must(a.Apply(size, e, verify.Hash{}))
 					size++
 				}
 				apply(cells.Switch())

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -163,13 +164,58 @@ func TestRowsThatAreNoLongerKeptAreNotProved(t *testing.T) {
 	// One row is written until its copies pass the bound.
 	flood := verify.Entry{Kind: verify.KindCommand, Command: cells.Command(slices.Repeat([]cells.Write{{Slot: 1, Value: 2}}, 1000)...)}
 	for ; b.Changes.At(size, 0).Spans() != nil; size++ {
-		if logtest.Must(b.Applier.Apply(size, flood)); size > 6000 {
+		if logtest.Must(b.Applier.Apply(size, flood, verify.Hash{})); size > 6000 {
 			t.Fatal("the copies have no bound")
 		}
 		b.Changes.Share(size + 1)
 	}
-	logtest.Must(b.Applier.Apply(size, verify.Entry{Kind: verify.KindCheckpoint}))
+	logtest.Must(b.Applier.Apply(size, verify.Entry{Kind: verify.KindCheckpoint}, verify.Hash{}))
 	if b.Changes.Share(size + 1); len(b.Changes.At(size+1, 0).Spans()) != 1 {
 		t.Error("no span starts at the next checkpoint")
+	}
+}
+
+// Not parallel, since it measures the heap.
+func TestALongSpanKeepsItsRowsButNotEveryVersionOfThem(t *testing.T) {
+	const rows, apart, rounds = 500, 512, 2500
+	b := cells.NewBooks(t.Name())
+	b.Write(cells.Write{Slot: rows * apart, Value: 1})
+	base, _ := b.Checkpoint()
+	heap := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	size, before := b.Tree.Size(), heap()
+	write := func(writes ...cells.Write) state.Recent {
+		logtest.Must(b.Applier.Apply(size, verify.Entry{Kind: verify.KindCommand, Command: cells.Command(writes...)}, verify.Hash{}))
+		size++
+		b.Changes.Share(size)
+		return b.Changes.At(size, 0)
+	}
+	var busy []cells.Write
+	for i := range machine.Slot(rows) {
+		busy = append(busy, cells.Write{Slot: i * apart, Value: 1})
+	}
+	write(cells.Write{Slot: 3, Value: 7}, cells.Write{Table: 1, Slot: 5, Value: 9})
+	first := write(busy...)
+	then, _ := first.Over(base)
+	path := logtest.Must(then.Prove(cells.Tables[1], 5)).Changes
+	for range rounds {
+		write(busy...)
+	}
+	// The copies take under 60 MiB. The first version keeps one arena of 64, and the newest another.
+	if grown := (heap() - before) >> 20; grown > 60+2*64 {
+		t.Errorf("%d rows take %d MiB", rows, grown)
+	}
+	for _, recent := range []state.Recent{first, write(busy...)} {
+		now, _ := recent.Over(base)
+		if cells.Value(now.Row(cells.Tables[0], 3)) != 7 || cells.Value(now.Row(cells.Tables[1], 5)) != 9 {
+			t.Error("a row is lost")
+		}
+		if !bytes.Equal(logtest.Must(now.Prove(cells.Tables[1], 5)).Changes, path) {
+			t.Error("a table that was not written has another path")
+		}
 	}
 }

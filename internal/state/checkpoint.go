@@ -74,10 +74,15 @@ func (c *Checkpoint) Release() {
 }
 
 // Hasher keeps the trees of one machine's tables from checkpoint to checkpoint. The zero value is ready.
-type Hasher struct{ trees map[string]*tree }
+type Hasher struct {
+	trees   map[string]*tree
+	unsaved Unsaved
+	tracks  bool // the last snapshot told what was written
+}
 
 // Hash brings the trees up to a checkpoint. After an error the Hasher is of no more use.
 func (h *Hasher) Hash(c *Checkpoint) error {
+	h.noteWritten(c.Snapshot)
 	frozen, tabled := c.Snapshot.(*machine.TableSnapshot)
 	if !tabled || !c.Facts.Switched() {
 		return nil
@@ -88,7 +93,7 @@ func (h *Hasher) Hash(c *Checkpoint) error {
 		if t == nil || table.First {
 			t = newTree(c.Facts.rowSalts(table.Name))
 		}
-		version, err := t.update(table)
+		version, err := t.update(table, h.unsaved.of(table.Name))
 		if err != nil {
 			return fmt.Errorf("hash the table %q: %w", table.Name, err)
 		}

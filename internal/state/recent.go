@@ -58,7 +58,7 @@ func (r Recent) Over(base *Checkpoint) (_ Rows, ok bool) {
 // Row returns a row that the caller must not change, or nil if the slot has never been used.
 func (r Rows) Row(table string, slot machine.Slot) []byte {
 	for _, v := range r.recent.versions {
-		if row := v.tree(table).root.follow(slot, nil); row != nil {
+		if row := v.tree(table).follow(slot, nil); row != nil {
 			return row
 		}
 	}
@@ -89,7 +89,7 @@ func (r Rows) Find(table string, hint machine.Slot, match func(row []byte) bool)
 func (r Rows) Prove(table string, slot machine.Slot) (verify.RowProof, error) {
 	var changes []byte
 	for _, v := range r.recent.versions {
-		if row := v.tree(table).root.follow(slot, &changes); row != nil {
+		if row := v.tree(table).follow(slot, &changes); row != nil {
 			p := verify.RowProof{Table: table, Slot: uint64(slot), Row: row, Changes: changes}
 			v.tree(table).salts.Encrypt(p.Salt[:], row)
 			return p, nil

@@ -2,164 +2,223 @@ package state
 
 import (
 	"crypto/cipher"
+	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"tally/machine"
 	"tally/verify"
 )
 
-// The lowest two levels of a sparse tree are packed into one piece of memory, the twig. With a node
-// for each row, misses in the cache and the garbage collector took seven times as long as the hashes.
-const (
-	twigHeight = 2
-	twigSlots  = verify.Branches * verify.Branches
-	hashSize   = len(verify.Hash{})
-)
-
-// node is part of a sparse tree. It never changes, so versions share all that lies off their changed paths, and readers need no lock.
-type node struct {
-	sum      verify.Hash
-	children [verify.Branches]*node // above twigHeight
-	twig
+// sparseTree is the rows of one table in a span. It never changes, so versions share all that lies off their changed paths.
+type sparseTree struct {
+	slabs slabs
+	root  ref
+	width int // of a row
+	salts cipher.Block
 }
 
-// twig is the rows under a node of twigHeight.
-type twig struct {
-	slots uint64 // a bit for each row, and so a byte for each node of height 1
-	// data has a hash for each of those nodes, and then each row's leaf hash followed by the row.
-	data []byte
+// node is laid out for hashing it in place: verify's header, which ends with the branches, and each child's hash.
+// Each child's ref follows. So changing a node reads none of its children. Those of height 1 are rows.
+type node []byte
+
+const (
+	headerSize = 2
+	hashSize   = len(verify.Hash{})
+	refSize    = 4
+)
+
+func nodeSize(branches uint8) int { return arenaAlign + bits.OnesCount8(branches)*(hashSize+refSize) }
+
+func (n node) branches() uint8 { return n[headerSize-1] }
+
+// place counts the children ahead of a branch.
+func (n node) place(branch int) int { return bits.OnesCount8(n.branches() & uint8(1<<branch-1)) }
+
+func (n node) hashed() []byte { return n[:headerSize+n.place(verify.Branches)*hashSize] }
+
+// link is where a node keeps one child.
+type link struct {
+	sum *verify.Hash
+	ref *[refSize]byte
+}
+
+func (n node) link(place int) link {
+	return link{(*verify.Hash)(n[headerSize+place*hashSize:]), (*[refSize]byte)(n[len(n.hashed())+place*refSize:])}
+}
+
+func (l link) child() ref { return ref(binary.LittleEndian.Uint32(l.ref[:])) }
+
+func (l link) setChild(r ref) { binary.LittleEndian.PutUint32(l.ref[:], uint32(r)) }
+
+// follow returns a slot's row, if the tree has it. It appends the slot's path to any that it is given.
+func (t sparseTree) follow(slot machine.Slot, path *[]byte) []byte {
+	if t.root == 0 {
+		return nil
+	}
+	at := t.slabs.at(t.root)
+	for height := verify.SparseHeight; height > 0; height-- {
+		n, branch := node(at), verify.Branch(uint64(slot), height)
+		if path != nil {
+			sums := make([]verify.Hash, 0, verify.Branches)
+			for place := range n.place(verify.Branches) {
+				sums = append(sums, *n.link(place).sum)
+			}
+			*path = verify.AppendSparseStep(*path, n.branches(), sums, branch)
+		}
+		if n.branches()>>branch&1 == 0 {
+			return nil
+		}
+		at = t.slabs.at(n.link(n.place(branch)).child())
+	}
+	return at[:t.width:t.width]
+}
+
+// moveTo copies what lies under a place of some height into another arena.
+func (t sparseTree) moveTo(a *arena, from ref, height int) ref {
+	old, size := t.slabs.at(from), t.width
+	if height > 0 {
+		size = nodeSize(node(old).branches())
+	}
+	to, room := a.take(size)
+	copy(room, old)
+	for place := 0; height > 0 && place < node(room).place(verify.Branches); place++ {
+		l := node(room).link(place)
+		l.setChild(t.moveTo(a, l.child(), height-1))
+	}
+	return to
 }
 
 // sprig is a row on its way into a tree.
 type sprig struct {
 	slot machine.Slot
-	row  []byte
+	row  uint32 // its place among the grafter's rows
 }
 
-// salter has the room for a salt, which would otherwise be allocated for each row.
-type salter struct {
-	cipher.Block
-	salt verify.Salt
+// graft is a child that is to be replaced by one that also has some sprigs.
+type graft struct {
+	link
+	from, to uint32
 }
 
-// with returns the tree that also has some rows, which are in the order of their slots. n may be nil.
-func (n *node) with(rows []sprig, height int, salts *salter) *node {
-	next := new(node)
-	if n != nil {
-		*next = *n
-	}
-	if height == twigHeight {
-		next.twig = next.twig.with(rows, salts)
-	}
-	for height > twigHeight && len(rows) > 0 {
-		branch, under := verify.Branch(uint64(rows[0].slot), height), 1
-		for under < len(rows) && verify.Branch(uint64(rows[under].slot), height) == branch {
-			under++
-		}
-		next.children[branch], rows = next.children[branch].with(rows[:under], height-1, salts), rows[under:]
-	}
-	var room [verify.Branches]verify.Hash
-	next.sum = verify.SparseHash(next.branches(room[:0]))
-	return next
+// grafter is the room in which trees get new rows. It works a level at a time, so that
+// the misses in the cache overlap on the way down, and the hashes on the way up.
+type grafter struct {
+	rows    [][]byte
+	sprigs  [][]sprig // by table
+	spare   []sprig
+	levels  [verify.SparseHeight + 1][]graft
+	salt    verify.Salt
+	touched byte // keeps the compiler from dropping the reads that fill the cache
 }
 
-// branches gives a node's bits, and appends its children's hashes.
-func (n *node) branches(sums []verify.Hash) (branches uint8, _ []verify.Hash) {
-	if n.slots != 0 {
-		for i := range bits.OnesCount8(n.groups()) {
-			sums = append(sums, verify.Hash(n.data[i*hashSize:]))
-		}
-		return n.groups(), sums
+// with returns the tree that also has some sprigs, which are in the order of their slots, and its root. The tree must lie in the arena.
+func (g *grafter) with(h verify.Hasher, a *arena, t sparseTree, sprigs []sprig) (sparseTree, verify.Hash) {
+	root := link{new(verify.Hash), new([refSize]byte)}
+	root.setChild(t.root)
+	g.levels[verify.SparseHeight] = append(g.levels[verify.SparseHeight][:0], graft{root, 0, uint32(len(sprigs))})
+	for height := verify.SparseHeight; height > 0; height-- {
+		g.descend(a, height, sprigs)
 	}
-	for branch, child := range &n.children {
-		if child != nil {
-			branches, sums = branches|1<<branch, append(sums, child.sum)
+	for _, leaf := range g.levels[0] {
+		at, row := a.take(t.width)
+		copy(row, g.rows[sprigs[leaf.from].row])
+		leaf.setChild(at)
+		t.salts.Encrypt(g.salt[:], row)
+		verify.AddRowLeaf(h, leaf.sum, g.salt, row)
+	}
+	for _, level := range g.levels[1:] {
+		h.Flush()
+		for _, parent := range level {
+			h.Add((*[hashSize]byte)(parent.sum), node(a.at(parent.child())).hashed())
 		}
 	}
-	return branches, sums
+	h.Flush()
+	for _, level := range &g.levels {
+		clear(level) // They would keep the arena in memory.
+	}
+	t.slabs, t.root = a.slabs, root.child()
+	return t, *root.sum
 }
 
-// groups has a bit for each node of height 1.
-func (t twig) groups() (groups uint8) {
-	for g := range verify.Branches {
-		if t.group(g) != 0 {
-			groups |= 1 << g
+// descend replaces the nodes of a height with copies, and lists the children that must be replaced in turn.
+func (g *grafter) descend(a *arena, height int, sprigs []sprig) {
+	const together = 32
+	below := g.levels[height-1][:0]
+	for grafts := range slices.Chunk(g.levels[height], together) {
+		for _, at := range grafts {
+			if old := at.child(); old != 0 {
+				g.touched += a.at(old)[0]
+			}
+		}
+		for _, at := range grafts {
+			var written uint8
+			var ends [verify.Branches]uint32
+			for i := at.from; i < at.to; i++ {
+				branch := verify.Branch(uint64(sprigs[i].slot), height)
+				written, ends[branch] = written|1<<branch, i+1
+			}
+			n := widen(a, at.link, written)
+			for from := at.from; written != 0; written &= written - 1 {
+				branch := bits.TrailingZeros8(written)
+				below, from = append(below, graft{n.link(n.place(branch)), from, ends[branch]}), ends[branch]
+			}
 		}
 	}
-	return groups
+	g.levels[height-1] = below
 }
 
-func (t twig) group(g int) uint8 { return uint8(t.slots >> (g * verify.Branches)) }
-
-// leaves is the data after the groups' hashes, and how much of it each row takes.
-func (t twig) leaves() (data []byte, stride int) {
-	data = t.data[bits.OnesCount8(t.groups())*hashSize:]
-	return data, len(data) / max(1, bits.OnesCount64(t.slots))
+// widen replaces a child, or none, with a copy that has at least some branches.
+func widen(a *arena, parent link, branches uint8) node {
+	old := node{headerSize - 1: 0}
+	if parent.child() != 0 {
+		old = a.at(parent.child())
+	}
+	branches |= old.branches()
+	at, room := a.take(nodeSize(branches))
+	parent.setChild(at)
+	n := node(room)
+	if branches == old.branches() {
+		copy(n, old)
+		return n
+	}
+	verify.AppendSparseHeader(n[:0], branches)
+	for place, kept := 0, old.branches(); kept != 0; place, kept = place+1, kept&(kept-1) {
+		from, to := old.link(place), n.link(n.place(bits.TrailingZeros8(kept)))
+		*to.sum, *to.ref = *from.sum, *from.ref
+	}
+	return n
 }
 
-// before counts the rows ahead of a place.
-func (t twig) before(place int) int { return bits.OnesCount64(t.slots & (1<<place - 1)) }
-
-// leafSums appends those of a group's rows.
-func (t twig) leafSums(g int, sums []verify.Hash) []verify.Hash {
-	data, stride := t.leaves()
-	for i := range bits.OnesCount8(t.group(g)) {
-		sums = append(sums, verify.Hash(data[(t.before(g*verify.Branches)+i)*stride:]))
+// newest sorts sprigs by slot, and keeps the last of each. A radix sort keeps their order in time, and takes a fifth as long as the library's.
+func (g *grafter) newest(sprigs []sprig) []sprig {
+	const digitBits = 8
+	var used machine.Slot
+	for _, s := range sprigs {
+		used |= s.slot
 	}
-	return sums
-}
-
-func (t twig) with(rows []sprig, salts *salter) twig {
-	var written twig
-	for _, r := range rows {
-		written.slots |= 1 << (r.slot % twigSlots)
+	g.spare = slices.Grow(g.spare[:0], len(sprigs))
+	sorted := g.spare[:len(sprigs)]
+	for shift := 0; used>>shift != 0; shift += digitBits {
+		var starts [1<<digitBits + 1]uint32
+		for _, s := range sprigs {
+			starts[s.slot>>shift%(1<<digitBits)+1]++
+		}
+		for digit := range 1 << digitBits {
+			starts[digit+1] += starts[digit]
+		}
+		for _, s := range sprigs {
+			start := &starts[s.slot>>shift%(1<<digitBits)]
+			sorted[*start] = s
+			*start++
+		}
+		sprigs, sorted = sorted, sprigs
 	}
-	next, stride := twig{slots: t.slots | written.slots}, hashSize+len(rows[0].row)
-	groups, oldGroups := next.groups(), t.groups()
-	head := bits.OnesCount8(groups) * hashSize
-	next.data = make([]byte, head, head+bits.OnesCount64(next.slots)*stride)
-	old, taken := t.data[bits.OnesCount8(oldGroups)*hashSize:], 0
-	for _, r := range rows {
-		place := int(r.slot % twigSlots)
-		salts.Encrypt(salts.salt[:], r.row)
-		sum := verify.RowLeaf(salts.salt, r.row)
-		next.data = append(append(append(next.data, old[taken*stride:t.before(place)*stride]...), sum[:]...), r.row...)
-		taken = t.before(place + 1)
-	}
-	next.data = append(next.data, old[taken*stride:]...)
-	for g, at := 0, 0; g < verify.Branches; g++ {
-		if written.group(g) != 0 {
-			var room [verify.Branches]verify.Hash
-			sum := verify.SparseHash(next.group(g), next.leafSums(g, room[:0]))
-			at += copy(next.data[at:], sum[:])
-		} else if t.group(g) != 0 {
-			at += copy(next.data[at:], t.data[bits.OnesCount8(oldGroups&(1<<g-1))*hashSize:][:hashSize])
+	kept := sprigs[:0]
+	for i, s := range sprigs {
+		if i+1 == len(sprigs) || sprigs[i+1].slot != s.slot {
+			kept = append(kept, s)
 		}
 	}
-	return next
-}
-
-// follow returns a slot's row, if the tree has it. It appends the slot's path to any that it is given. n may be nil.
-func (n *node) follow(slot machine.Slot, path *[]byte) []byte {
-	var room [verify.Branches]verify.Hash
-	for height := verify.SparseHeight; n != nil; height-- {
-		branch := verify.Branch(uint64(slot), height)
-		if path != nil {
-			branches, sums := n.branches(room[:0])
-			*path = verify.AppendSparseStep(*path, branches, sums, branch)
-		}
-		if height > twigHeight {
-			n = n.children[branch]
-			continue
-		}
-		if path != nil && n.group(branch) != 0 {
-			*path = verify.AppendSparseStep(*path, n.group(branch), n.leafSums(branch, room[:0]), verify.Branch(uint64(slot), 1))
-		}
-		if place := int(slot % twigSlots); n.slots>>place&1 != 0 {
-			data, stride := n.leaves()
-			return data[n.before(place)*stride:][hashSize:stride:stride]
-		}
-		break
-	}
-	return nil
+	return kept
 }

@@ -57,7 +57,7 @@ func newLog() *log {
 
 func (l *log) try(kind verify.Kind, command []byte) (verify.Outcome, error) {
 	l.size++
-	stored, err := l.Applier.Apply(l.size-1, verify.Entry{Kind: kind, Command: command})
+	stored, err := l.Applier.Apply(l.size-1, verify.Entry{Kind: kind, Command: command}, verify.Hash{})
 	return verify.ParseOutcome(stored), err
 }
 
@@ -79,7 +79,7 @@ func TestNothingChangesBeforeTheSwitch(t *testing.T) {
 	l := newLog()
 	marked := string(verify.Outcome{Stamped: true, Time: 5}.Append(nil))
 	for _, text := range []string{"", "plain", marked} {
-		stored := logtest.Must(l.Applier.Apply(0, verify.Entry{Kind: verify.KindCommand, Command: []byte(text)}))
+		stored := logtest.Must(l.Applier.Apply(0, verify.Entry{Kind: verify.KindCommand, Command: []byte(text)}, verify.Hash{}))
 		if string(verify.ResultOf(stored)) != text || verify.OutcomeLeaf(stored) != verify.LeafHash([]byte(text)) {
 			t.Errorf("the result %q is stored as %q", text, stored)
 		}
@@ -172,7 +172,7 @@ func TestWhatCannotBeAppliedIsNamed(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if o := logtest.Must(switched().try(verify.KindFacts+1, []byte("later"))); o.Result != nil || o.Time != 1000 {
+	if o := logtest.Must(switched().try(verify.KindRun+1, []byte("later"))); o.Result != nil || o.Time != 1000 {
 		t.Errorf("an unknown kind gave %+v", o)
 	}
 }
@@ -211,6 +211,19 @@ func (v version) check(t *testing.T) {
 	for _, p := range proofs {
 		testkit.Must(t, verify.CheckInclusion(verify.RowLeaf(p.Salt, p.Row), p.Slot, p.Path, want[0].Rows, want[0].Root))
 	}
+	for _, step := range []int{1, 3, 7, len(proofs)} {
+		var slots []uint64
+		var rows []verify.Included
+		var leaves []byte
+		for i := int(v.Size) % min(step, len(proofs)); i < len(proofs); i += step {
+			p := proofs[i]
+			slots, rows, leaves = append(slots, p.Slot), append(rows, verify.Included{Index: p.Slot, Leaf: verify.RowLeaf(p.Salt, p.Row)}), append(append(leaves, p.Salt[:]...), p.Row...)
+		}
+		joint := logtest.Must(v.ProveRows("rows", slots))
+		if err := verify.CheckJoint(rows, joint.Joint, want[0].Rows, want[0].Root); err != nil || !bytes.Equal(joint.Leaves, leaves) {
+			t.Fatalf("at index %d, the slots %v have other rows, or %v", v.Size, slots, err)
+		}
+	}
 }
 
 // scribble makes the same random changes to the table and to its plain twin.
@@ -241,7 +254,7 @@ func (l *log) scribble(random *rand.Rand, twin [][]byte, changes int) [][]byte {
 func TestEveryHeldCheckpointProvesItsRowsWhileLaterOnesAreHashed(t *testing.T) {
 	random, l := rand.New(rand.NewPCG(3, 4)), switched()
 	var hasher state.Hasher
-	var held []version
+	var held, copies []version
 	var twin [][]byte
 	for round := range 60 {
 		twin = l.scribble(random, twin, []int{1, 0, 3, 10 * round}[round%4])
@@ -249,7 +262,10 @@ func TestEveryHeldCheckpointProvesItsRowsWhileLaterOnesAreHashed(t *testing.T) {
 		hashed := make(chan error)
 		go func() { hashed <- hasher.Hash(next.Checkpoint) }()
 		twin = l.scribble(random, twin, round%2)
-		for _, v := range held {
+		if round%20 == 10 {
+			copies = append(copies, version{logtest.Must(held[0].Copy("rows")), held[0].rows})
+		}
+		for _, v := range slices.Concat(held, copies) {
 			v.check(t)
 		}
 		testkit.Must(t, <-hashed)

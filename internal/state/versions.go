@@ -2,12 +2,11 @@ package state
 
 import (
 	"cmp"
-	"crypto/cipher"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"tally/machine"
+	"tally/internal/base/manysha"
 	"tally/verify"
 )
 
@@ -19,12 +18,8 @@ type version struct {
 	verify.Span
 	size  uint64
 	trees []sparseTree // as in Span.Tables
+	arena *arena       // theirs; spanTrees.hashing guards it
 	bare  bool         // only the Span is left
-}
-
-type sparseTree struct {
-	root  *node
-	salts cipher.Block
 }
 
 func (v *version) place(table string) (int, bool) {
@@ -72,48 +67,54 @@ func (s stretch) version(size uint64) *version {
 	case s.spent:
 		return nil
 	}
-	v := &version{Span: verify.Span{From: s.from}, size: size}
+	v := &version{Span: verify.Span{From: s.from}, size: size, arena: new(arena)}
 	from := s.from
 	if i > 0 {
-		from, v.Tables, v.trees = list[i-1].size, slices.Clone(list[i-1].Tables), slices.Clone(list[i-1].trees)
+		earlier := list[i-1]
+		from, v.Tables, v.trees, v.arena = earlier.size, slices.Clone(earlier.Tables), slices.Clone(earlier.trees), earlier.arena
 	}
-	for number, rows := range s.newest(from, size) {
-		if len(rows) > 0 {
-			v.add(s.tables[number].table.Name(), rows, s.facts)
-		}
+	if i == len(list) && v.arena.wasteful() {
+		v.move()
 	}
+	v.add(s, from)
 	list = slices.Insert(slices.Clone(list), i, v)
 	s.trees.versions.Store(new(list[max(0, len(list)-keptVersions):]))
 	return v
 }
 
-// newest gives, for each table, the last copy of each row that some entries wrote, in the order of the slots.
-func (s stretch) newest(from, to uint64) [][]sprig {
-	// Plain numbers sort several times faster than structs. Each is a slot, and then the copy's place in time.
-	all, keys := make([][]byte, 0, min(2*(to-from), 1<<16)), make([][]uint64, len(s.tables))
-	for c := range s.copies(from, to) {
-		keys[c.table], all = append(keys[c.table], uint64(c.slot)<<32|uint64(len(all))), append(all, c.row)
+// move gives a version an arena that has only its own trees.
+func (v *version) move() {
+	a := new(arena)
+	for i, t := range v.trees {
+		v.trees[i].root = t.moveTo(a, t.root, verify.SparseHeight)
+		v.trees[i].slabs = a.slabs
 	}
-	tables := make([][]sprig, len(keys))
-	for number, sorted := range keys {
-		slices.Sort(sorted)
-		tables[number] = make([]sprig, 0, len(sorted))
-		for i, key := range sorted {
-			if i+1 == len(sorted) || sorted[i+1]>>32 != key>>32 {
-				tables[number] = append(tables[number], sprig{machine.Slot(key >> 32), all[uint32(key)]})
-			}
-		}
-	}
-	return tables
+	v.arena, a.moved = a, len(a.slabs)
 }
 
-func (v *version) add(table string, rows []sprig, facts *Facts) {
-	i, found := v.place(table)
-	if !found {
-		v.Tables = slices.Insert(v.Tables, i, verify.Written{Table: table})
-		v.trees = slices.Insert(v.trees, i, sparseTree{salts: facts.rowSalts(table)})
+var grafters = sync.Pool{New: func() any { return new(grafter) }}
+
+// add gives a new version the rows that were written from an index on.
+func (v *version) add(s stretch, from uint64) {
+	g, h := grafters.Get().(*grafter), manysha.Get()
+	defer grafters.Put(g)
+	defer h.Done()
+	g.sprigs = slices.Grow(g.sprigs[:0], len(s.tables))[:len(s.tables)]
+	for c := range s.copies(from, v.size) {
+		g.sprigs[c.table], g.rows = append(g.sprigs[c.table], sprig{c.slot, uint32(len(g.rows))}), append(g.rows, c.row)
 	}
-	t := &v.trees[i]
-	t.root = t.root.with(rows, verify.SparseHeight, &salter{Block: t.salts})
-	v.Tables[i].Root = t.root.sum
+	for number, sprigs := range g.sprigs {
+		if len(sprigs) == 0 {
+			continue
+		}
+		name := s.tables[number].table.Name()
+		i, found := v.place(name)
+		if !found {
+			v.Tables = slices.Insert(v.Tables, i, verify.Written{Table: name})
+			v.trees = slices.Insert(v.trees, i, sparseTree{width: s.tables[number].width, salts: s.facts.rowSalts(name)})
+		}
+		v.trees[i], v.Tables[i].Root = g.with(h, v.arena, v.trees[i], g.newest(sprigs))
+		g.sprigs[number] = sprigs[:0]
+	}
+	g.rows = slices.Delete(g.rows, 0, len(g.rows))
 }

@@ -14,7 +14,7 @@ import (
 // A command is never without a checksum, and each takes over before the last is checked:
 //
 //   - its sender's, a part of its leaf, until the batch is hashed (seal.go);
-//   - the batch's, which is checked whenever the batch is received, sent, journaled or applied;
+//   - the batch's, which is checked whenever the batch is received, sent again, journaled or applied;
 //   - the store's, from the journal on.
 //
 // A voter that finds a changed batch ends its session, as if it had crashed. The next one has the batch from
@@ -39,28 +39,15 @@ func completed(sums []uint64, entries []verify.Entry) []uint64 {
 	return all
 }
 
-// intact checks the batches that an output would put on the disk or the network.
+// intact checks the batches that an output would put on the disk, or send again. Their receivers check first copies.
+// The store checks what it copies too, but by then it can only stop the node, which costs the voter its key.
 func intact(out consensus.Output) bool {
-	var checked *consensus.Batch // one batch often goes to both peers and the disk
-	sound := func(m consensus.Message) bool {
-		b, ok := m.(*consensus.Batch)
-		if !ok || b == checked {
-			return true
-		}
-		checked = b
-		return !b.Spoiled()
-	}
-	for _, e := range out.Messages {
-		if !sound(e.Message) {
-			return false
-		}
-	}
 	for _, r := range out.Records {
-		if !sound(r) {
+		if b, ok := r.(*consensus.Batch); ok && b.Spoiled() {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(out.Resent, (*consensus.Batch).Spoiled)
 }
 
 // spoilageMemory is how long the alarm stays after a batch was found changed, so that a monitor cannot miss it.

@@ -20,6 +20,10 @@ func (v *Voter) Expect(leaf verify.Hash, submitter string, done func(Outcome)) {
 	v.expected.add(leaf, expectation{submitter, done}, time.Since(v.started))
 }
 
+func (s *session) meetExpectations(b verify.Block) {
+	s.voter.expected.meet(b, time.Since(s.voter.started))
+}
+
 type expectation struct {
 	submitter string // leaves are public, in other entries' proofs, and results are not
 	done      func(Outcome)

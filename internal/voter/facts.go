@@ -13,7 +13,7 @@ import (
 )
 
 // ownRoom is the backlog that a voter's own entries may fill, so that clients cannot crowd them out.
-const ownRoom = maxBacklog + verify.MaxPayload
+const ownRoom = MaxBacklog + verify.MaxPayload
 
 // Amend logs changes of facts, and returns once this voter's replica shows them. The caller has checked
 // that the asker may make them. They take effect together, or else the error is state.ErrConflict,

@@ -147,9 +147,9 @@ func TestAVoterDropsItsChangedBatchAndSaysSo(t *testing.T) {
 	for victim == nil || !alarmed(victim) {
 		leader := c.Voters[0].Status().GetVoter().GetLeader()
 		victim = c.Voters[slices.IndexFunc(c.Voters, func(n *testcluster.Node) bool { return n.Name != leader })]
-		config := c.ClientConfig("admin")
+		config, only := c.ClientConfig("admin"), victim.Address // A dial may outlast its round.
 		config.Dial = func(ctx context.Context, kind, address string) (net.Conn, error) {
-			if address != victim.Address {
+			if address != only {
 				return nil, net.ErrClosed
 			}
 			return new(net.Dialer).DialContext(ctx, kind, address)

@@ -16,7 +16,6 @@ type Fallback string
 // The reasons for TCP.
 const (
 	FallbackDown    Fallback = "the other voter does not answer"
-	FallbackOld     Fallback = "the other voter runs a release without UDP"
 	FallbackProxy   Fallback = "this voter has a proxy"
 	FallbackBlocked Fallback = "UDP does not get through"
 )
@@ -36,7 +35,7 @@ func (v *Voter) Links() map[string]LinkStatus {
 	for _, l := range v.links.out {
 		s := l.status()
 		s.Address = l.where.address()
-		all[l.seat.Name] = s
+		all[l.seatName()] = s
 	}
 	return all
 }
@@ -54,8 +53,6 @@ func (l *peerLink) status() (s LinkStatus) {
 		return LinkStatus{Fallback: FallbackDown}
 	case !l.cfg.Transport.Direct():
 		s.Fallback = FallbackProxy
-	case !p.current.Load():
-		s.Fallback = FallbackOld
 	default:
 		s.Fallback = FallbackBlocked
 	}
@@ -69,7 +66,10 @@ const fallbackAlarmAfter = 2 * linkSilence
 
 // keepAlarm raises an alarm while the link stays on TCP for a reason that an operator can mend.
 func (l *peerLink) keepAlarm(ctx context.Context) {
-	code := "link_on_tcp_" + l.seat.Name
+	for l.seatName() == "" && ctx.Err() == nil {
+		wait.Tick(ctx, ackEvery)
+	}
+	code := "link_on_tcp_" + l.seatName()
 	defer l.cfg.Alarms.Clear(code)
 	actions := map[Fallback]string{
 		FallbackProxy:   "Let the voters reach each other directly, and take `proxy` out of this voter's settings.",
@@ -82,7 +82,7 @@ func (l *peerLink) keepAlarm(ctx context.Context) {
 			since = time.Now()
 			l.cfg.Alarms.Clear(code)
 		case time.Since(since) >= fallbackAlarmAfter:
-			l.cfg.Alarms.Raise(code, fmt.Sprintf("the link to seat %s at %s is on TCP, where each lost packet delays commands: %s", l.seat.Name, l.seat.Address, reason), actions[reason])
+			l.cfg.Alarms.Raise(code, fmt.Sprintf("the link to seat %s at %s is on TCP, where each lost packet delays commands: %s", l.seatName(), l.seat.Address, reason), actions[reason])
 		}
 		wait.Tick(ctx, ackEvery)
 	}

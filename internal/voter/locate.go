@@ -117,8 +117,8 @@ func (ls *links) seekHolders(r consensus.Report) {
 // The caller holds mu.
 func (ls *links) claimed(identity string, place int, within time.Duration) (addresses []string) {
 	for _, c := range ls.incoming[identity] {
-		if place < len(c.said) && time.Since(time.Unix(0, c.spokeAt.Load())) < within {
-			addresses = append(addresses, c.said[place])
+		if address, said := c.address(place); said && time.Since(time.Unix(0, c.spokeAt.Load())) < within {
+			addresses = append(addresses, address)
 		}
 	}
 	return addresses

@@ -9,22 +9,33 @@ import (
 	"tally/verify"
 )
 
+// A link that was dialled only at the swap would drop the new term's first messages. The newcomer would then have to catch up
+// by the feed, on top of its peers' lanes, while its region had no voter. And the handshakes take eight round trips, where a swap
+// takes two. So a voter keeps an idle link to each candidate that has called it.
+
 const (
 	// earlyLinkWait is enough for the handshakes of TCP and UDP between continents. Where UDP is blocked it is all spent.
 	earlyLinkWait = 2 * time.Second
-	// earlyLinkLife ends the link to a candidate whose swap never came.
+	// earlyLinkLife ends the link to a candidate that does not call, and whose swap never came.
 	earlyLinkLife = time.Minute
+	// maxEarlyLinks is one for each seat. Any further candidate is dialled when its swap is prepared.
+	maxEarlyLinks = verify.Seats
 )
 
-// PrepareSwap opens the link to a candidate ahead of its swap, and returns once that works or has had its time.
-// A link that was dialled only at the swap would drop the new term's first messages. The newcomer would then
-// have to catch up by the feed, on top of its peers' lanes, while its region had no voter.
+// earlyLink leads to a candidate. Nothing is sent on it, and it raises no alarm.
+type earlyLink struct {
+	*peerLink
+	opened time.Time
+	asked  time.Time // for a swap, most recently
+}
+
+// PrepareSwap returns once the link to a candidate works, or has had its time. It opens that link if there is none.
 func (v *Voter) PrepareSwap(ctx context.Context, swap Swap) {
-	l := v.links.openEarly(swap)
+	l := v.links.expect(swap)
 	if l == nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, earlyLinkWait)
+	ctx, cancel := context.WithDeadline(ctx, l.opened.Add(earlyLinkWait))
 	defer cancel()
 	for !l.ready() && ctx.Err() == nil {
 		wait.Sleep(ctx, 5*time.Millisecond)
@@ -39,51 +50,79 @@ func (l *peerLink) ready() bool {
 	return slices.ContainsFunc(l.tcp[:], func(p *path) bool { return p.connected() != nil })
 }
 
-// openEarly returns the link to a swap's candidate, or nil if this voter will need none. Nothing is sent on it before the swap.
-func (ls *links) openEarly(swap Swap) *peerLink {
+// expect returns the link to a swap's candidate, or nil if this voter will need none.
+func (ls *links) expect(swap Swap) *earlyLink {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	next := ls.members
-	place, known := next.SeatNamed(swap.Seat)
-	_, seated := next.SeatOf(swap.Identity)
-	if !known || seated || ls.closed {
+	if _, known := ls.members.SeatNamed(swap.Seat); !known || !ls.mayJoin(swap.Identity) {
 		return nil
 	}
-	seat := &next.Seats[place]
-	seat.Identity, seat.Address = swap.Identity, swap.Address
-	if !ls.early.leadsTo(*seat) {
-		ls.dropEarly()
-		l := ls.open(*seat)
-		ls.early = l
-		time.AfterFunc(earlyLinkLife, func() {
-			ls.mu.Lock()
-			defer ls.mu.Unlock()
-			if ls.early == l {
-				ls.dropEarly()
-			}
-		})
+	if l := ls.early[swap.Identity]; l == nil || l.seat.Address != swap.Address {
+		ls.openEarly(swap.Identity, swap.Address)
 	}
-	return ls.early
-}
-
-func (l *peerLink) leadsTo(seat verify.Seat) bool {
-	return l != nil && l.seat.Name == seat.Name && l.seat.Identity == seat.Identity && l.seat.Address == seat.Address
-}
-
-// linkTo takes up the early link if it is the seat's, and otherwise opens one. The caller holds mu.
-func (ls *links) linkTo(seat verify.Seat) *peerLink {
-	l := ls.early
-	if !l.leadsTo(seat) {
-		return ls.open(seat)
-	}
-	ls.early = nil
+	l := ls.early[swap.Identity]
+	l.asked = time.Now()
+	time.AfterFunc(earlyLinkLife, func() {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		ls.tendEarly()
+	})
 	return l
 }
 
-// dropEarly needs mu.
-func (ls *links) dropEarly() {
-	if ls.early != nil {
-		ls.early.stop()
-		ls.early = nil
+// mayJoin reports whether an identity could become this voter's peer. It needs mu, as do the functions below.
+func (ls *links) mayJoin(identity string) bool {
+	_, seated := ls.members.SeatOf(ls.self)
+	_, peer := ls.members.SeatOf(identity)
+	return seated && !peer && !ls.closed
+}
+
+// tendEarly keeps links to just the candidates that call this voter, or whose swap is near.
+func (ls *links) tendEarly() {
+	for identity, l := range ls.early {
+		calls := slices.ContainsFunc(ls.incoming[identity], func(c *caller) bool { return c.waitsAt == l.seat.Address })
+		if !ls.mayJoin(identity) || !calls && time.Since(l.asked) >= earlyLinkLife {
+			ls.dropEarly(identity)
+		}
 	}
+	for identity, callers := range ls.incoming {
+		for _, c := range callers {
+			if c.waitsAt != "" && ls.early[identity] == nil && ls.mayJoin(identity) && len(ls.early) < maxEarlyLinks {
+				ls.openEarly(identity, c.waitsAt)
+			}
+		}
+	}
+}
+
+func (ls *links) openEarly(identity, address string) {
+	ls.dropEarly(identity)
+	ls.cfg.Logger.Info("linking to a candidate", "name", identity, "address", address)
+	ls.early[identity] = &earlyLink{peerLink: ls.open(verify.Seat{Identity: identity, Address: address}), opened: time.Now()}
+}
+
+func (ls *links) dropEarly(identity string) {
+	if l := ls.early[identity]; l != nil {
+		l.stop()
+		delete(ls.early, identity)
+	}
+}
+
+// linkTo takes up the early link to a seat's holder, or else opens one.
+func (ls *links) linkTo(seat verify.Seat) (l *peerLink) {
+	if early := ls.early[seat.Identity]; early != nil && early.seat.Address == seat.Address {
+		l = early.peerLink
+		delete(ls.early, seat.Identity)
+	} else {
+		l = ls.open(seat)
+	}
+	l.name.Store(&seat.Name)
+	return l
+}
+
+// seatName is empty while the link is an early one.
+func (l *peerLink) seatName() string {
+	if name := l.name.Load(); name != nil {
+		return *name
+	}
+	return ""
 }

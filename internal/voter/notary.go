@@ -100,6 +100,8 @@ func (v *Voter) openRecord(ctx context.Context, id notary.RecordID, call func(co
 	return notary.Binding{Notary: answer.Notary, Record: id}, err
 }
 
+// PORT: calls do not overlap. That needs a notary that takes several requests, each with its Reach and certificate.
+
 // keepNotarising has the notary record each finished sync. The store's own note of that sync overlaps the call, and the next sync overlaps both.
 func (s *session) keepNotarising(ctx context.Context) error {
 	if !s.notarised {
@@ -142,7 +144,7 @@ func (s *session) keepNotarising(ctx context.Context) error {
 				s.hear(c)
 			}
 		}
-		s.step(s.core.Notarised)
+		s.step(s.notaryAnswered)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/hashing"
 	"tally/verify"
 )
 
@@ -18,13 +19,11 @@ func (s *session) sealIfDue() {
 	ready, windowFull := s.voter.intake.ready(time.Since(s.voter.started))
 	if !ready {
 		s.sealing.Unlock()
-		s.step(func(consensus.Clock) {})
+		s.post(func(consensus.Clock) {})
 		return
 	}
 	defer s.sealing.Unlock()
-	raw, sums, p := s.voter.intake.take()
-	b := sealed{parcel: p}
-	b.seal(raw, sums)
+	b := s.voter.sealSearched(s.voter.intake.take())
 	if windowFull {
 		s.mu.Lock()
 		refused := b.judge(func(i int) error { return s.roomFor(b.run, i) })
@@ -32,13 +31,14 @@ func (s *session) sealIfDue() {
 		b.leaveOut(refused)
 	}
 	b.refuseFollowers()
-	taken := false
+	unnumbered, taken := consensus.NewBatch(b.run, b.sum), false
 	s.step(func(now consensus.Clock) {
 		if b.run.Len() == 0 {
 			return
 		}
-		if batch := s.core.Submit(now, b.run, b.sum); batch != nil {
+		if batch := s.core.Submit(now, unnumbered); batch != nil {
 			s.batches[batch], taken = b.parcel, true
+			s.timeline.sealed(batch, s.voter.trip(b.parcel))
 		}
 	})
 	if !taken {
@@ -65,7 +65,7 @@ type sealed struct {
 func (b *sealed) seal(raw []byte, sums []uint64) {
 	var err error
 	b.sum, b.sums = consensus.ChecksumOf(raw), sums
-	b.run, err = verify.ParseRun(raw)
+	b.run, err = hashing.ParseRun(raw)
 	if err != nil || b.run.Len() != len(sums) {
 		// Every entry was checked as it came in, so a length has changed since.
 		b.run = verify.Run{}

@@ -38,7 +38,7 @@ func sealAndReport(t *testing.T, entries []verify.Entry, sums []uint64, harm fun
 	if batch.Spoiled() {
 		t.Error("the batch's checksum is not of its bytes")
 	}
-	v.intake.report(placed{consensus.Placed{Batch: batch, Indexes: make([]uint64, b.run.Len())}, b.parcel})
+	v.intake.report(placed{Placed: consensus.Placed{Batch: batch, Indexes: make([]uint64, b.run.Len())}, parcel: b.parcel})
 	return outcomes
 }
 

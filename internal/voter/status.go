@@ -53,16 +53,17 @@ const memoryDamaged = "memory_damaged"
 
 type condition struct{ code, detail, action string }
 
-// keepWatch logs each change of state or leader, and raises an alarm for each condition that lasts.
+// keepWatch logs each change of state, leader or steadiness, and raises an alarm for each condition that lasts.
 func (s *session) keepWatch(ctx context.Context) error {
 	v, since := s.voter, map[string]time.Time{}
 	var last consensus.Report
 	for ctx.Err() == nil {
 		r := v.Status().Report
-		v.latency.Store(int64(r.Latency))
+		v.watched.Store(&r)
 		v.links.seekHolders(r)
-		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch {
-			v.cfg.Logger.Info("voter", "state", r.State, "leader", leaderName(r), "epoch", r.Membership.Epoch, "term", r.Term, "size", r.Certified.Size, "hedges", r.Hedges)
+		if r.State != last.State || r.Leader != last.Leader || r.Membership.Epoch != last.Membership.Epoch || r.Falters != last.Falters {
+			v.cfg.Logger.Info("voter", "state", r.State, "leader", leaderName(r), "epoch", r.Membership.Epoch, "term", r.Term, "size", r.Certified.Size, "hedges", r.Hedges,
+				"falters", r.Falters, "held_up", r.Delay.Round(100*time.Microsecond))
 		}
 		last = r
 		holding := map[string]time.Time{}

@@ -68,7 +68,7 @@ func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 	for v.Submit(big, done) == nil {
 		taken++
 	}
-	if err := v.Submit(big, done); !errors.Is(err, ErrFull) || taken != 15 {
+	if err := v.Submit(big, done); !errors.Is(err, ErrFull) || taken != 27 {
 		t.Fatalf("it took %d MiB and then said %v", taken, err)
 	}
 	_, _, waiting := v.intake.take()
@@ -91,7 +91,7 @@ func TestQueuedBlocksMergeButNeverAcrossAMembership(t *testing.T) {
 		q.push(commit{block: &b, at: make([]store.Position, len(b.Runs))})
 	}
 	for _, want := range []uint64{6, 11} {
-		c, _ := q.pop()
+		c := q.unchecked.take()
 		var err error
 		trust, _, err = trust.Extend(*c.block)
 		testkit.Must(t, err)

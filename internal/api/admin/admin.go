@@ -4,15 +4,12 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 
 	"connectrpc.com/connect/v2"
-	"connectrpc.com/connect/v2/connecthttp"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/api/health"
 	"tally/internal/net/pki"
 )
 
@@ -23,10 +20,7 @@ const Watchers = pki.Admin | pki.Reader | pki.Monitor
 type Service struct {
 	// Status describes the node. It must not wait for the disk or for other nodes.
 	Status func() *tallyv1.NodeStatus
-	// NotReady says why the node should get no traffic, or returns "".
-	NotReady func() string
-	// Stuck says which of the node's own work has stood still for too long, or returns "". It waits for nothing.
-	Stuck func() string
+	Probes
 	// Witness shows the node's newest certificate.
 	Witness func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Voter is nil on a learner or notary.
@@ -46,44 +40,12 @@ type Voter interface {
 	Resume(context.Context, *tallyv1.ResumeRequest) error
 }
 
-// Register adds the admin and health services to rpc, and /metrics, /livez and /readyz to mux.
+// Register adds the admin and health services to rpc, and /metrics, /profile, /livez and /readyz to mux.
 func (s *Service) Register(rpc *connect.Server, mux *http.ServeMux) {
 	tallyv1connect.RegisterAdminServiceHandler(rpc, s)
 	mux.Handle("GET /metrics", Restrict(Watchers, metricsHandler(s.Status)))
-	registerProbes(health.Service{NotReady: s.NotReady, Stuck: s.Stuck}, rpc, mux)
-}
-
-// maxProbe is far more than a probe's request takes, in bytes.
-const maxProbe = 1 << 10
-
-// Starting answers the probes of a node that is not open yet. stuck is as in [Service].
-func Starting(stuck func() string) *http.ServeMux {
-	mux, rpc := http.NewServeMux(), connect.NewServer()
-	notReady := func() string { return "it is starting, and has yet to open its log and replay it" }
-	registerProbes(health.Service{NotReady: notReady, Stuck: stuck, Starting: true}, rpc, mux)
-	calls := http.NewServeMux()
-	connecthttp.Mount(calls, rpc, connecthttp.WithReadMaxBytes(maxProbe))
-	mux.Handle("/grpc.health.v1.Health/Check", calls) // A watch begun here would never see the node become ready.
-	return mux
-}
-
-func registerProbes(s health.Service, rpc *connect.Server, mux *http.ServeMux) {
-	s.Register(rpc)
-	mux.Handle("GET /livez", probe("alive", s.Stuck))
-	mux.Handle("GET /readyz", probe("ready", s.Stuck, s.NotReady))
-}
-
-// probe answers with the first reason that a check gives, or else with the verdict.
-func probe(verdict string, checks ...func() string) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		for _, check := range checks {
-			if reason := check(); reason != "" {
-				http.Error(w, reason, http.StatusServiceUnavailable)
-				return
-			}
-		}
-		fmt.Fprintln(w, verdict)
-	})
+	mux.Handle("GET /profile/{kind}", Restrict(pki.Admin, http.HandlerFunc(serveProfile)))
+	s.register(rpc, mux, false)
 }
 
 // Restrict serves only callers that hold one of the roles.

@@ -8,7 +8,7 @@ import (
 )
 
 func TestAStartingNodeIsAliveAndServesNothing(t *testing.T) {
-	mux := Starting(func() string { return "" })
+	mux := Starting(func() string { return "" }).Alone()
 	post := func(method, service string) *http.Request {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/grpc.health.v1.Health/"+method, strings.NewReader(`{"service": "`+service+`"}`))
 		request.Header.Set("Content-Type", "application/json")

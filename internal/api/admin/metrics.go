@@ -93,6 +93,8 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 	m.gauge("voter_leader", "Whether the voter leads the current term.", flag(voting && v.GetLeader() == v.GetSeat()))
 	m.gauge("voter_term", "The current term.", float64(v.GetTerm()))
 	m.gauge("voter_sync_seconds", "How long syncs have taken of late.", v.GetSyncMs()/1000)
+	m.gauge("voter_held_up_seconds", "The mean time by which its host has held it up of late.", v.GetHeldUpMs()/1000)
+	m.gauge("voter_faltering", "1 while that is far more than another voter's.", flag(v.GetFaltering()))
 	m.gauge("voter_backlog_bytes", "Commands taken and not yet answered.", float64(v.GetBacklogBytes()))
 	m.counter("voter_certificates_total", "Certificates made.", float64(v.GetCertificates()))
 	m.counter("voter_hedges_total", "Times that this voter proposed in the leader's place.", float64(v.GetHedges()))
@@ -109,7 +111,13 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 	if link := v.GetNotary(); link != nil {
 		m.notaryLink(link)
 	}
-	latency := v.GetCommitLatency()
+	m.histogram("commit_seconds", "From taking a command until its receipt is ready.", v.GetCommitLatency(), nil)
+	for _, s := range v.GetStages() {
+		m.histogram("stage_seconds", "A command's time in each stage, and samples of the wait for a processor.", s.GetLatency(), prometheus.Labels{"stage": s.GetStage()})
+	}
+}
+
+func (m sink) histogram(name, help string, latency *tallyv1.Histogram, labels prometheus.Labels) {
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range latency.GetCounts() {
 		count += n
@@ -117,7 +125,7 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 			buckets[latency.GetBoundsMs()[i]/1000] = count
 		}
 	}
-	description := prometheus.NewDesc("tally_commit_seconds", "From taking a command until its receipt is ready.", nil, nil)
+	description := prometheus.NewDesc("tally_"+name, help, nil, labels)
 	m <- prometheus.MustNewConstHistogram(description, count, latency.GetSumMs()/1000, buckets)
 }
 

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"time"
+
 	"tally/internal/voter"
 	"tally/verify"
 )
@@ -17,6 +19,7 @@ type Batch struct {
 	sums    []uint64
 	cost    int
 	origins []origin
+	waits   []time.Duration // of each entry, if they come from the queue
 }
 
 // origin is a stretch of a batch's entries that were consecutive in one stream.
@@ -40,6 +43,13 @@ func (b *Batch) Add(from *Stream, sequence uint64, entry verify.Entry, sum uint6
 	b.origins = append(b.origins, origin{from, sequence, 1, cost, from.series.atVoter})
 }
 
+// Take moves another batch's commands to the end of this one.
+func (b *Batch) Take(other *Batch) {
+	b.entries, b.sums = append(b.entries, other.entries...), append(b.sums, other.sums...)
+	b.origins, b.cost = append(b.origins, other.origins...), b.cost+other.cost
+	other.reset()
+}
+
 // Full reports that the batch should be passed before more is added.
 func (b *Batch) Full() bool { return len(b.entries) >= batchEntries || b.cost >= batchCost }
 
@@ -58,5 +68,5 @@ func (b *Batch) detach() {
 func (b *Batch) reset() {
 	clear(b.entries)
 	clear(b.origins)
-	b.entries, b.sums, b.origins, b.cost = b.entries[:0], b.sums[:0], b.origins[:0], 0
+	b.entries, b.sums, b.origins, b.waits, b.cost = b.entries[:0], b.sums[:0], b.origins[:0], b.waits[:0], 0
 }

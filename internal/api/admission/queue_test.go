@@ -5,20 +5,25 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tally/internal/api/admission/window"
 	"tally/internal/base/budget"
 	"tally/internal/voter"
 	"tally/verify"
 )
+
+const ms = time.Millisecond
 
 // lane is a voter that answers only when it is told to.
 type lane struct {
 	mu      sync.Mutex
 	pending []func()
 	order   []verify.Entry
+	ever    []string // the commands, in order
 }
 
 func (l *lane) submit(entries []verify.Entry, _ []uint64, _ []*voter.Series, _ func() error, done func([]voter.Outcome)) error {
@@ -27,7 +32,7 @@ func (l *lane) submit(entries []verify.Entry, _ []uint64, _ []*voter.Series, _ f
 	outcomes := make([]voter.Outcome, len(entries))
 	for _, e := range entries {
 		e.Command = slices.Clone(e.Command)
-		l.order = append(l.order, e)
+		l.order, l.ever = append(l.order, e), append(l.ever, string(e.Command))
 	}
 	l.pending = append(l.pending, func() { done(outcomes) })
 	return nil
@@ -153,24 +158,23 @@ func TestAStreamThatKeepsToItsCreditIsNeverRefusedAndStaysInOrder(t *testing.T) 
 		for range 1000 {
 			open(t, q, "quiet")
 		}
-		u, next, most := open(t, q, "busy"), 0, 0
+		u, most := open(t, q, "busy"), 0
 		if u.Credit() > 20 {
 			t.Errorf("one of a thousand quiet streams has a credit of %d", u.Credit())
 		}
 		for range 12 {
-			before := len(l.order)
 			u.send(u.Credit()-int(u.sent)+len(u.outcomes), 1000)
 			most = max(most, len(l.given()))
-			for _, e := range slices.Concat(l.order[before:], l.answerAll()) {
-				if want := fmt.Sprintf("%08d", next); string(e.Command) != want {
-					t.Fatalf("the voter got command %q in place of %s", e.Command, want)
-				}
-				next++
-			}
+			l.answerAll()
 		}
 		u.Close()
 		l.given()
-		if u.count(voter.ErrFull) > 0 || most*1264 < restingWindow {
+		for i, command := range l.ever {
+			if want := fmt.Sprintf("%08d", i); command != want {
+				t.Fatalf("the voter got command %q in place of %s", command, want)
+			}
+		}
+		if u.count(voter.ErrFull) > 0 || most*1264 < window.Resting {
 			t.Errorf("%d commands were refused, and the lane held %d at most", u.count(voter.ErrFull), most)
 		}
 	})
@@ -197,26 +201,35 @@ func TestAVoterThatStandsStillRefusesNoSmallQueue(t *testing.T) {
 	})
 }
 
+// overload floods a queue until it refuses. It returns the stream, and its credit before.
+func overload(t *testing.T, q *Queue, l *lane) (*user, int) {
+	u := open(t, q, "flood")
+	u.send(50, 16<<10)
+	l.answerAll()
+	credit := u.Credit()
+	offered := 200
+	for range 20 {
+		began := time.Now()
+		u.send(offered, 16<<10)
+		time.Sleep(time.Duration(len(l.given())) * 2 * ms) // 500 commands a second
+		l.answerAll()
+		offered = int(time.Since(began) / ms) // and twice that
+	}
+	if u.count(voter.ErrFull) == 0 || u.Credit() > credit/2 {
+		t.Errorf("%d commands were refused, and the credit is %d of %d", u.count(voter.ErrFull), u.Credit(), credit)
+	}
+	return u, credit
+}
+
 func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l lane
 		q := New(l.submit, func(bool) bool { return false }, nil)
-		u := open(t, q, "flood")
-		u.send(50, 16<<10)
-		l.answerAll()
-		credit := u.Credit()
-		for range 20 {
-			u.send(200, 16<<10)
-			time.Sleep(time.Duration(len(l.given())) * 2 * ms) // 500 commands a second
-			l.answerAll()
-		}
-		if u.count(voter.ErrFull) == 0 || u.Credit() > credit/2 {
-			t.Errorf("%d commands were refused, and the credit is %d of %d", u.count(voter.ErrFull), u.Credit(), credit)
-		}
+		u, credit := overload(t, q, &l)
 		for len(l.answerAll()) > 0 {
 			continue
 		}
-		time.Sleep(lull)
+		time.Sleep(200 * ms)
 		if u.Credit() < credit*9/10 {
 			t.Errorf("afterwards the credit is %d of %d", u.Credit(), credit)
 		}
@@ -231,6 +244,7 @@ func TestALightStreamWaitsForNoRoundOfBusyOnes(t *testing.T) {
 			open(t, q, "all").send(16, 16<<10)
 		}
 		l.answerAll()
+		l.given() // the window is full again
 		light := open(t, q, "all")
 		light.send(1, 1)
 		if first := l.answerAll()[0]; len(first.Attachment) != 1 {
@@ -246,23 +260,60 @@ func TestALightStreamWaitsForNoRoundOfBusyOnes(t *testing.T) {
 func TestABacklogOfExpiredIDsOpensTheWindowAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 8000
-		expired := func(entries []verify.Entry, _ []uint64, _ []*voter.Series, _ func() error, done func([]voter.Outcome)) error {
+		var l lane
+		var expired atomic.Bool
+		q := New(func(entries []verify.Entry, sums []uint64, series []*voter.Series, vet func() error, done func([]voter.Outcome)) error {
+			if !expired.Load() {
+				return l.submit(entries, sums, series, vet, done)
+			}
 			outcomes := refusals(len(entries), voter.ErrUnknown)
 			time.AfterFunc(10*ms, func() { done(outcomes) })
 			return nil
-		}
-		q := New(expired, func(bool) bool { return false }, budget.NewPool("bytes", 96<<20))
-		q.window.limit, q.window.base = minWindow, 300*ms
+		}, func(bool) bool { return false }, budget.NewPool("bytes", 96<<20))
+		overload(t, q, &l)
+		expired.Store(true)
 		alice, began := open(t, q, "alice"), time.Now()
 		alice.send(backlog, 1000)
-		q.mu.Lock()
-		q.strain.passed = overloadBytes + 1
-		q.mu.Unlock()
+		l.answerAll()
 		for alice.count(voter.ErrUnknown)+alice.count(voter.ErrFull) < backlog {
 			time.Sleep(100 * ms)
 		}
-		if took := time.Since(began); took > 5*time.Second {
+		if took := time.Since(began); took > 100*ms {
 			t.Errorf("a fresh command would have waited %v of simulated time", took)
+		}
+	})
+}
+
+func TestABacklogThatTheLaneKeepsUpWithIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		u := open(t, New(l.submit, func(bool) bool { return false }, nil), "busy")
+		u.send(50, 16<<10)
+		l.answerAll()
+		for range 20 {
+			u.send(200, 16<<10)
+			time.Sleep(time.Duration(len(l.given())) * 2 * ms)
+			l.answerAll()
+		}
+		if saved := u.count(nil); saved != 50+20*200 {
+			t.Errorf("%d commands were saved, and %d refused", saved, u.count(voter.ErrFull))
+		}
+	})
+}
+
+// Most of a far client's unanswered commands are on their way, where the voter does not see them.
+func TestOneOfACrowdThatSendsHasCreditForALongWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, func(bool) bool { return false }, nil)
+		for range 5000 {
+			open(t, q, "quiet")
+		}
+		u := open(t, q, "far")
+		quiet := u.Credit()
+		u.send(1, 1000)
+		if l.answerAll(); u.Credit() < creditGain*quiet {
+			t.Errorf("its credit went from %d to %d", quiet, u.Credit())
 		}
 	})
 }

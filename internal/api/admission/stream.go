@@ -9,11 +9,6 @@ import (
 )
 
 const (
-	// All streams together are offered this many windows. One is in the lane, and the other covers the trip to far
-	// clients, so that the lane never runs dry.
-	creditWindows = 2
-	// restingCredit is the least that they are offered until there is an overload.
-	restingCredit = 12 << 20
 	// A stream that uses its credit gets up to this many times as much with its next answer.
 	creditGain = 4
 	// Each stream may have this much in hand however many there are, and this many commands however large.
@@ -106,24 +101,24 @@ func (s *Stream) dropWaiting(refused []refusal, err error) []refusal {
 
 // Credit is how many commands the stream should have unanswered.
 func (s *Stream) Credit() int {
-	now := time.Since(s.queue.started)
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
-	return max(s.credit(now)/s.usual, minCreditCommands)
+	return max(s.credit(s.queue.now())/s.usual, minCreditCommands)
 }
 
 // credit is an equal share for a quiet stream, so that a crowd which wakes at once brings no more than all are offered.
 // A busy stream's grows with its use, for as long as the queue holds less than that.
 func (s *Stream) credit(now time.Duration) int {
 	q, used := s.queue, s.inHand
-	offered := creditWindows * q.window.limit
-	if !q.strain.overloaded(now) {
-		offered = max(offered, restingCredit)
-	} else if len(s.waiting) > 0 && now-s.waiting[0].since > enoughWait {
+	offered := q.window.Credit()
+	if q.window.Overloaded() && len(s.waiting) > 0 && now-s.waiting[0].since > enoughWait {
 		return max(used*3/4, minCredit)
 	}
 	if now-s.peakAt < peakMemory {
 		used = max(used, s.peak)
+	}
+	if used > 0 && !q.window.Overloaded() { // More is on its way than the voter sees, and one of a crowd would never earn anything.
+		used = max(used, minCredit)
 	}
 	earned := min(creditGain*used, int(int64(used)*int64(offered)/int64(max(q.inHand, 1))), offered)
 	return max(offered/max(q.streams, 1), earned, minCredit)
@@ -150,7 +145,7 @@ func (s *Stream) enqueue(command held) error {
 	case s.series.broken != nil:
 		return s.series.broken
 	case len(s.waiting) == 0:
-	case q.strain.overloaded(command.since) && command.since-s.waiting[0].since > maxWait,
+	case q.window.Overloaded() && command.since-s.waiting[0].since > maxWait,
 		s.inHand > s.credit(command.since)+maxOverdraft:
 		return voter.ErrFull
 	}

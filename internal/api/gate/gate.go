@@ -34,6 +34,8 @@ const (
 	answerCopies = 3
 	// tailBytes is for the batch that a stream of answers builds before anybody knows its size.
 	tailBytes = 2 << 20
+	// followBytes is for the entries that a follower's update keeps while it sends their links.
+	followBytes = 256 << 10
 	// A stream of requests may fill its flow-control window while it is not being read.
 	windowBytes = 256 << 10
 
@@ -136,6 +138,10 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 	case connect.StreamTypeServer:
 		if strings.HasPrefix(spec.Procedure, "/grpc.") { // a watch of health, which every stock client may hold
 			return next(ctx, spec, guarded)
+		}
+		if spec.Procedure == tallyv1connect.LedgerServiceFollowProcedure { // Thousands may be open, and each spends as it goes.
+			lasting = followBytes
+			break
 		}
 		release, err := c.take(ctx, c.gate.budget.Tails, 1)
 		if err != nil {

@@ -95,6 +95,21 @@ func ToRow(m *tallyv1.RowProof) (verify.RowProof, error) {
 	return p, d.err
 }
 
+// MaxListed is the most accounts in one answer of ListAccounts.
+const MaxListed = 1 << 14
+
+// FromTable encodes the proof of several rows.
+func FromTable(p verify.TableProof) *tallyv1.TableProof {
+	return &tallyv1.TableProof{Table: p.Table, Slots: p.Slots, Leaves: p.Leaves, Joint: Join(p.Joint)}
+}
+
+// ToTable undoes FromTable.
+func ToTable(m *tallyv1.TableProof) (verify.TableProof, error) {
+	var d decoder
+	p := verify.TableProof{Table: m.GetTable(), Slots: m.GetSlots(), Leaves: m.GetLeaves(), Joint: d.path(m.GetJoint())}
+	return p, d.err
+}
+
 // FromOutcome encodes the proof of an outcome.
 func FromOutcome(p verify.OutcomeProof) *tallyv1.OutcomeProof {
 	return &tallyv1.OutcomeProof{Result: p.Result, Stamp: FromStamp(p.Stamp), Path: Join(p.Path)}

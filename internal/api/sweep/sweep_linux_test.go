@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,17 +16,22 @@ import (
 // connect returns a peer, and the set's socket for it, which gives all that it reads to got.
 func connect(t *testing.T, set *Set, got func(*Socket, []byte)) (net.Conn, *Socket) {
 	t.Helper()
+	return connectReaders(t, set, func(_ int, socket *Socket, p []byte) { got(socket, p) })
+}
+
+func connectReaders(t *testing.T, set *Set, got func(int, *Socket, []byte)) (net.Conn, *Socket) {
+	t.Helper()
 	listener := logtest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	peer := logtest.Must(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String()))
 	socket := logtest.Must(set.Adopt(logtest.Must(listener.Accept())))
 	t.Cleanup(func() { _, _ = peer.Close(), socket.Close() })
-	err := socket.Start(func() {
+	err := socket.Start(func(reader int) {
 		all, err := io.ReadAll(socket)
 		if !errors.Is(err, ErrDry) {
 			t.Errorf("a read ended with %v", err)
 		}
-		got(socket, all)
+		got(reader, socket, all)
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -53,6 +59,59 @@ func TestBytesArriveWholeAndInOrder(t *testing.T) {
 	for _, size := range []int{1, readSize, maxBacklog - 1, 1} {
 		roundTrip(t, peer, size)
 	}
+}
+
+func TestReadersShareALargeSweepAndAllEndBeforeIt(t *testing.T) {
+	const sockets, each = 2 * Readers * socketsPerReader, 50
+	// None of these has a lock, so the race detector sees any overlap.
+	var gathered [Readers][][2]int
+	var next [sockets]int
+	total, done := 0, make(chan struct{})
+	set := NewSet(100*time.Microsecond, func() time.Duration {
+		for reader, messages := range gathered {
+			for _, m := range messages {
+				if m[1] != next[m[0]] {
+					t.Errorf("message %d of socket %d comes after %d others", m[1], m[0], next[m[0]])
+				}
+				next[m[0]]++
+				if total++; total == sockets*each {
+					close(done)
+				}
+			}
+			gathered[reader] = nil
+		}
+		return 0
+	})
+	entered, filled, helped := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	noteHelp := sync.OnceFunc(func() { close(helped) })
+	var peers []net.Conn
+	for i := range sockets {
+		peer, _ := connectReaders(t, set, func(reader int, _ *Socket, p []byte) {
+			if reader > 0 {
+				noteHelp()
+			}
+			<-helped
+			for _, b := range p {
+				gathered[reader] = append(gathered[reader], [2]int{i, int(b)})
+			}
+		})
+		peers = append(peers, peer)
+	}
+	gate, _ := connect(t, set, func(*Socket, []byte) { // It holds one sweep up, so that the next finds all the sockets ready.
+		close(entered)
+		<-filled
+	})
+	logtest.Must(gate.Write([]byte{0}))
+	<-entered
+	for n := range each {
+		for _, peer := range peers {
+			logtest.Must(peer.Write([]byte{byte(n)}))
+		}
+		if n == 0 {
+			close(filled)
+		}
+	}
+	<-done
 }
 
 func TestAPeerThatDoesNotReadHoldsUpNobodyAndIsBounded(t *testing.T) {

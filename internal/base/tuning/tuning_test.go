@@ -34,3 +34,18 @@ func TestALearnerCollectsLessOftenOnlyWhileItIsBusyAndSmall(t *testing.T) {
 		}
 	}
 }
+
+func TestThreadsComeAtOnceAndGoAfterALongCalm(t *testing.T) {
+	n := threads{count: voterThreads, most: 24}
+	for _, c := range []struct {
+		busy        float64
+		looks, want int
+	}{{2.5, 2 * calmLooks, 8}, {5, 1, 16}, {5, 2 * calmLooks, 16}, {15, 5, 24}, {1, calmLooks - 1, 24}, {6, 1, 24}, {1, calmLooks, 12}, {1, 3 * calmLooks, 8}} {
+		for range c.looks {
+			n.follow(c.busy)
+		}
+		if n.count != c.want {
+			t.Fatalf("%+v: %d threads", c, n.count)
+		}
+	}
+}

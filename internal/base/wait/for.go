@@ -11,3 +11,13 @@ func For(ctx context.Context, signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+// Over reports, without waiting, whether a channel is closed.
+func Over(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -13,6 +13,7 @@ const NoLeader = verify.Seats
 // Map is what a voter knows of the three seats and the links between them.
 type Map struct {
 	RoundTrip [verify.Seats][verify.Seats]time.Duration
+	Distance  [verify.Seats][verify.Seats]time.Duration // the quickest that each round trip has been, or Far
 	Sync      [verify.Seats]time.Duration
 	Behind    [verify.Seats]bool // it cannot sign now
 
@@ -25,24 +26,47 @@ type Map struct {
 func (m *Map) Latency(leader, seat int) time.Duration {
 	var signed [verify.Seats]time.Duration
 	for v := range signed {
-		signed[v] = (m.RoundTrip[leader][v]+m.RoundTrip[v][seat])/2 + m.Sync[v]
-		if m.Behind[v] {
-			signed[v] = Far
-		}
+		signed[v] = m.signed(leader, v, seat)
 	}
 	slices.Sort(signed[:])
 	// The followers can certify without the leader's signature, but a term starts only after its sync.
 	return m.RoundTrip[seat][leader]/2 + signed[1] + max(m.Sync[leader]-m.Margin, 0)
 }
 
+// signed is the time from a leader's cut until a voter's signature of it reaches a seat.
+func (m *Map) signed(leader, voter, seat int) time.Duration {
+	if m.Behind[voter] {
+		return Far
+	}
+	return (m.RoundTrip[leader][voter]+m.RoundTrip[voter][seat])/2 + m.Sync[voter]
+}
+
 // abandoned is the latency at which a seat's clients have gone elsewhere, so that any more counts the same.
 const abandoned = Far / 4
 
+// cost sums the three regions' latencies. The clients of an absent seat send to the leader, so the nearer that is the better.
 func (m *Map) cost(leader int) (sum time.Duration) {
 	for seat := range verify.Seats {
-		sum += min(m.Latency(leader, seat), abandoned)
+		latency := m.Latency(leader, seat)
+		sum += min(latency, abandoned)
+		if latency >= abandoned && slices.Max(m.Distance[seat][:]) < Far {
+			sum += m.Distance[seat][leader]
+		}
 	}
 	return sum
+}
+
+// Lose takes a seat as absent, before its round trips have grown to show that.
+func (m *Map) Lose(seat int) { m.Delay(seat, Far) }
+
+// Delay lengthens both of a seat's round trips.
+func (m *Map) Delay(seat int, by time.Duration) {
+	for other := range verify.Seats {
+		if other != seat {
+			longer := min(m.RoundTrip[seat][other]+by, Far)
+			m.RoundTrip[seat][other], m.RoundTrip[other][seat] = longer, longer
+		}
+	}
 }
 
 // Best returns the candidate that would serve best, or NoLeader.

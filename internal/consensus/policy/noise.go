@@ -6,24 +6,31 @@ import "time"
 // one hiccup must not make the next real fault slower to find.
 type Noise struct{ once, twice fading }
 
-// Note learns from a harmless silence.
+// Note learns from a harmless silence, unless that is only the wait for the next Status.
 func (n *Noise) Note(t Timing, silence, now time.Duration) {
+	if silence <= t.Status+t.Status/2 {
+		return
+	}
 	n.twice.raise(min(silence, n.once.left(now, t.NoiseLife())), now, t.NoiseLife())
 	n.once.raise(silence, now, t.NoiseLife())
 }
 
-// Margin is the silence or extra delay that is taken as a leader's fault. It grows for a leader on a starved
-// host or a jittery link, since hedging there would only move the lead in circles. It also grows with the
-// quickest round trip to any peer, since a takeover costs two of those however soon it starts.
-func (t Timing) Margin(leader Noise, quickest, now time.Duration) time.Duration {
-	return max(t.Silence, min(quickest/2, t.Patience), leader.twice.left(now, t.NoiseLife())*3/2)
+// Jitter is how late a healthy peer may be: twice the silence that it has lately repeated. No short timeout on that peer
+// is shorter. On a starved host or a jittery link they would otherwise move the lead in circles, and send batches twice.
+func (t Timing) Jitter(peer Noise, now time.Duration) time.Duration {
+	return 2 * peer.twice.left(now, t.NoiseLife())
 }
 
-// Absence is the silence after which a peer is taken to be gone. It is the margin, or a little less for a peer whose
+// Margin is the silence or extra delay that is taken as a peer's fault. It grows with the quickest round trip
+// to any peer, since a takeover costs more than one of those however soon it starts.
+func (t Timing) Margin(jitter, quickest time.Duration) time.Duration {
+	return max(t.Silence, t.Absence(jitter, quickest))
+}
+
+// Absence is the silence after which a leader is taken to be gone. It is the margin, or a little less for one whose
 // messages have come without a hiccup, since each millisecond of it is added to a takeover.
-func (t Timing) Absence(peer Noise, quickest, now time.Duration) time.Duration {
-	steady := max(t.Silence*3/4, quickest/2, peer.twice.left(now, t.NoiseLife())+t.Silence/2)
-	return min(steady, t.Margin(peer, quickest, now))
+func (t Timing) Absence(jitter, quickest time.Duration) time.Duration {
+	return max(t.Silence*3/4, min(max(quickest/2, quickest-t.Jump()), t.Fresh()), jitter)
 }
 
 // fading is the longest of some recent durations. It halves with every life that passes.
@@ -35,7 +42,7 @@ func (f fading) left(now, life time.Duration) time.Duration {
 
 // raise takes a length that is longer, or so nearly as long that it confirms the old one.
 func (f *fading) raise(length, now, life time.Duration) {
-	if length > f.left(now, life)*3/4 {
-		*f = fading{length, now}
+	if left := f.left(now, life); length > left*3/4 {
+		*f = fading{max(length, left), now}
 	}
 }

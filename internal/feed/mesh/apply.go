@@ -12,15 +12,26 @@ import (
 	"tally/verify"
 )
 
-// haltPause follows a block that the log could not take for a reason of its own, for which it has raised its alarm.
-const haltPause = time.Second
+const (
+	// haltPause follows a block that the log could not take for a reason of its own, for which it has raised its alarm.
+	haltPause = time.Second
+	// Parcels that wait are applied as one block of up to mergedBytes. Reads wait for a block, so it takes only milliseconds.
+	mergedBytes = 3 << 20
+	// mostMerged bounds the time under the node's lock, since each link of a chain is looked for among all parcels.
+	mostMerged = 16
+)
 
 // applyParcels gives the log whatever extends it, until the node stops.
 func (l *learner) applyParcels() {
+	var singlyTo uint64 // where the last merged chain ended that failed
 	for l.ctx.Err() == nil {
 		head := l.cfg.Log.Head()
 		l.mu.Lock()
 		chain := l.chain(head)
+		single := len(chain)
+		if chain != nil && head.Size >= singlyTo {
+			chain = l.merge(chain)
+		}
 		l.mu.Unlock()
 		if chain == nil {
 			wait.For(l.ctx, l.ready)
@@ -31,6 +42,10 @@ func (l *learner) applyParcels() {
 			continue
 		}
 		err := l.cfg.Log.Accept(join(chain))
+		if len(chain) > single && err != nil { // Only each parcel's own certificate can say whose fault that is.
+			singlyTo = chain[len(chain)-1].end
+			continue
+		}
 		l.step(func(now time.Duration) { l.applied(now, chain, err) })
 		if err != nil && !errors.Is(err, verify.ErrStale) && !local.IsRefusal(err) {
 			wait.Sleep(l.ctx, haltPause)
@@ -39,14 +54,36 @@ func (l *learner) applyParcels() {
 }
 
 // chain lists parcels that lead from the log's end to a certificate, or is nil. The caller holds mu.
-func (l *learner) chain(head local.Head) (chain []*parcel) {
+func (l *learner) chain(head local.Head) []*parcel {
 	l.parcels = slices.DeleteFunc(l.parcels, func(p *parcel) bool {
 		return p.end < head.Size || p.end == head.Size && (!p.certified || !local.Newer(p.Certificate.Tail, head.Certificate.Tail))
 	})
-	for at := head.Size; ; {
+	return l.chainFrom(head.Size, head.Size)
+}
+
+// merge lengthens a chain by those that wait behind it. A learner that is behind then checks fewer signatures, and hands fewer blocks
+// from one thread to another. On a busy host each such step takes milliseconds, and it would not gain on the log. The caller holds mu.
+func (l *learner) merge(chain []*parcel) []*parcel {
+	for len(chain) < mostMerged {
+		last := chain[len(chain)-1]
+		longer, bytes := append(chain, l.chainFrom(last.end, last.end+1)...), 0
+		for _, p := range longer {
+			bytes += p.bytes
+		}
+		if next := longer[len(longer)-1]; next == last || bytes > mergedBytes || !local.Mergeable(last.Certificate, next.Certificate) || l.doubts(next) {
+			break
+		}
+		chain = longer
+	}
+	return chain
+}
+
+// chainFrom leads from an index to the first certificate that has at least a size.
+func (l *learner) chainFrom(at, least uint64) (chain []*parcel) {
+	for {
 		var best *parcel
 		for _, p := range l.parcels {
-			if p.First > at || p.end < at || p.end == at && !p.certified {
+			if p.First > at || p.end < max(at, least) || p.end == at && !p.certified {
 				continue
 			}
 			if best == nil || p.certified && !best.certified || p.certified == best.certified && p.end > best.end {

@@ -47,8 +47,8 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 			if statement, by, ok := s.cfg.Log.Endorse(rows); ok {
 				told, opened = statement, links
 				s.tellEndorsed(endorsed{rows, statement, by})
-				wait.Sleep(s.ctx, every-(s.now()-began))
 			}
+			wait.Sleep(s.ctx, every-(s.now()-began))
 		}
 		retry.Reset(restTime)
 		select {

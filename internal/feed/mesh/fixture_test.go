@@ -111,7 +111,7 @@ func (c *cluster) fillLarge(count, attachment int) uint64 {
 
 func (c *cluster) voter(seat verify.Seat) *testNode {
 	v := c.start(Config{Name: seat.Identity, Address: seat.Address, Voter: &Voter{
-		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return !c.unswitched }, Latency: func() time.Duration { return 0 },
+		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return !c.unswitched },
 	}})
 	c.mu.Lock()
 	defer c.mu.Unlock()

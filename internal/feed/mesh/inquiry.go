@@ -149,12 +149,21 @@ func (q *Inquiry) MayProve(address string, peer pki.Identity, size uint64) bool 
 	})
 }
 
-// Vouches reports whether a source's certificate can be believed, and asks it for a proof if that takes one.
-// What a successor inherits is left to its genesis.
-func (q *Inquiry) Vouches(ctx context.Context, c verify.Certificate, address string, peer pki.Identity) bool {
-	doubting := slices.DeleteFunc(q.histories(), func(h *verify.History) bool {
+// doubting lists the histories under which a source's certificate needs a proof. What a successor inherits is left to its genesis.
+func (q *Inquiry) doubting(c verify.Certificate, address string, peer pki.Identity) []*verify.History {
+	return slices.DeleteFunc(q.histories(), func(h *verify.History) bool {
 		return c.Cluster != h.Cluster() || seated(h, address, peer) || !q.node.retired(h, c)
 	})
+}
+
+// Doubts reports whether Vouches would ask for a proof.
+func (q *Inquiry) Doubts(c verify.Certificate, address string, peer pki.Identity) bool {
+	return len(q.doubting(c, address, peer)) > 0
+}
+
+// Vouches reports whether a source's certificate can be believed, and asks it for a proof if that takes one.
+func (q *Inquiry) Vouches(ctx context.Context, c verify.Certificate, address string, peer pki.Identity) bool {
+	doubting := q.doubting(c, address, peer)
 	if len(doubting) == 0 {
 		return true
 	}

@@ -21,7 +21,7 @@ import (
 // holder has a voter's credential, and serves the feed and the mesh from its blocks. Its offers and handovers come after a delay.
 func (c *cluster) holder(name, address string, blocks []verify.Block, delay time.Duration) *testNode {
 	n := c.start(Config{Name: name, Address: address, Voter: &Voter{
-		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return true }, Latency: func() time.Duration { return 0 },
+		Sealer: sealerOf, Barrier: c.logNonces, Amend: c.amend, Switched: func() bool { return true },
 	}})
 	c.check(n.Copy(blocks))
 	ranges, t := feed.New(feed.Config{Log: n, Name: name, Address: address, Voter: true, Logger: n.cfg.Logger}), c.network.Transport(name, pki.Voter)

@@ -222,7 +222,7 @@ func FuzzDecode(f *testing.F) {
 	log := logtest.New("fuzz")
 	block := logtest.Must(segments(spanOf(log.Fill(2)), false))[0]
 	log.Readmit(0)
-	sealed := stripe.Split(stripe.Seal{End: 2, Code: stripe.Code{Data: 4, Total: 6, Offset: 19}}, block.payload())
+	sealed := stripe.Split(stripe.Seal{End: 2, Code: stripe.Code{Data: 4, Total: 6, Offset: 19}}, block.payload()...)
 	for _, m := range []message{
 		hello{"a:1", true, 3}, handover(log.Handovers[0]), holding{1, 2, 3}, subscribe{5, 4, true}, chunk{sealed.Chunk(5), true},
 		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true}, part{1, 2, block}, refusal{7}, nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},

@@ -95,5 +95,5 @@ func (n *Node) forgedSegment() segment {
 func (n *Node) forgedChunk(like chunk) chunk {
 	s, seal := n.forgedSegment(), like.Seal
 	seal.First, seal.End, seal.Code = s.Certificate.Size-1, s.Certificate.Size, stripe.Code{Data: 1, Total: 2, Offset: uint8(like.Stripe(like.Index))}
-	return chunk{stripe.Split(seal, s.payload()).Chunk(0), true}
+	return chunk{stripe.Split(seal, s.payload()...).Chunk(0), true}
 }

@@ -34,7 +34,7 @@ const (
 	tagShared
 	tagAudit
 	tagTestimony
-	tagEndorsed // This and the next two wait for rules 4.
+	tagEndorsed // This and those after it wait for rules 4.
 	tagAttend
 	tagAttestation
 	tagSignedCensus // This waits for rules 5.

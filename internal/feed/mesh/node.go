@@ -72,7 +72,7 @@ type Voter struct {
 	// Amend logs changes to the roster that had a version.
 	Amend func(ctx context.Context, version uint64, set []roster.Member, remove []string) error
 	// Latency is how long its commands have taken to be saved of late. Serving old entries slows down when it rises.
-	Latency func() time.Duration
+	Latency pace.Latency
 	// Starved, if set, hears of each learner whose log stands still, and at what size.
 	Starved func(name, address string, size uint64)
 }

@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/feed/local"
+	"tally/internal/hashing"
 	"tally/verify"
 )
 
@@ -46,6 +47,10 @@ func segments(c local.Span, thin bool) (list []segment, err error) {
 
 func (s segment) append(w *wire.Writer) {
 	w.Bytes(s.Entries)
+	s.appendEnding(w)
+}
+
+func (s segment) appendEnding(w *wire.Writer) {
 	w.Bool(s.Certified)
 	if s.Certified {
 		*w = s.Certificate.Append(*w)
@@ -53,11 +58,12 @@ func (s segment) append(w *wire.Writer) {
 	}
 }
 
-// payload has room to spare for the padding of its last chunk.
-func (s segment) payload() []byte {
-	w := make(wire.Writer, 0, len(s.Entries)+verify.CertificateSize+len(s.Order)+64)
-	s.append(&w)
-	return w
+// payload is what append writes, in pieces, so that the entries are not copied.
+func (s segment) payload() [][]byte {
+	var length, ending wire.Writer
+	length.U32(uint32(len(s.Entries)))
+	s.appendEnding(&ending)
+	return [][]byte{length, s.Entries, ending}
 }
 
 func readSegment(r *wire.Reader) segment {
@@ -86,14 +92,14 @@ func (n *Node) lost() verify.Lost { return n.cfg.Log.Head().Trust.History().Gene
 
 // add hashes a segment. A thin entry hashes like a full one, so only here can it be refused.
 func (p *parcel) add(s segment, thin bool, lost verify.Lost) error {
-	run, err := verify.ParseRun(s.Entries)
+	run, err := hashing.ParseRun(s.Entries)
 	if err != nil {
 		return err
 	}
 	if !thin && lost.Stripped(p.end, run) {
 		return errStripped
 	}
-	p.Runs, p.end, p.bytes = append(p.Runs, run.At(p.end)), p.end+uint64(run.Len()), p.bytes+len(s.Entries)
+	p.Runs, p.end, p.bytes = append(p.Runs, hashing.At(run, p.end)), p.end+uint64(run.Len()), p.bytes+len(s.Entries)
 	// The order is copied, or the log's head would keep the whole payload in memory.
 	p.certified, p.Certificate, p.Order = s.Certified, s.Certificate, slices.Clone(s.Order)
 	if s.Certified && s.Certificate.Size != p.end {

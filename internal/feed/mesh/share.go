@@ -88,7 +88,7 @@ func (s *sealer) remake(m cut) bool {
 		from, own.Entries = span.Certificate.Size, appendSpan(own.Entries, span, m.Thin)
 	}
 	own.Entries = own.Entries[:min(len(own.Entries), int(m.Length))]
-	whole := stripe.Split(m.Seal, own.payload())
+	whole := stripe.Split(m.Seal, own.payload()...)
 	if whole.Seal != m.Seal {
 		return false
 	}

@@ -15,7 +15,7 @@ func TestBudgetYieldsToConsensus(t *testing.T) {
 				b.Spend(100_000, entrySize)
 			}
 			size += growth
-			b.adjust(latency, size)
+			b.adjust(latency, 1, size)
 		}
 		return int(b.limiter.Limit()/1e6 + 0.5)
 	}
@@ -55,7 +55,7 @@ func TestAGentleBudgetLeavesRoomOnTheUplink(t *testing.T) {
 				b.Spend(100_000, 1000)
 			}
 			size += logRate * 50
-			b.adjust(20*time.Millisecond, size)
+			b.adjust(20*time.Millisecond, 1, size)
 		}
 		if got := int(b.limiter.Limit()/1e6 + 0.5); got != want {
 			t.Errorf("beside a log of %d MB/s it allows %d, want %d", logRate, got, want)
@@ -72,7 +72,7 @@ func TestANewVoterDoesNotYieldToItsUsualLatency(t *testing.T) {
 				b.Spend(100_000, 1000)
 			}
 			size += 2000
-			b.adjust(latency, size)
+			b.adjust(latency, 1, size)
 		}
 		return int(b.limiter.Limit()/1e6 + 0.5)
 	}
@@ -83,5 +83,24 @@ func TestANewVoterDoesNotYieldToItsUsualLatency(t *testing.T) {
 	}
 	if got := after(20, 40*time.Millisecond); got != 9 {
 		t.Errorf("once its latency has tripled it allows %d MB/s, want 9", got)
+	}
+}
+
+// The leader may fail just as a herd returns, and the next is further away.
+func TestAnotherLeadersLatencyIsNotBlamedOnTheBacklog(t *testing.T) {
+	b, size := NewGentleBudget(1e6, 96e6), uint64(1)
+	for i := range 240 {
+		latency, term := 14*time.Millisecond, uint64(1)
+		if i > 200 {
+			b.Spend(100_000, 1000)
+		}
+		if i > 205 {
+			latency, term = 32*time.Millisecond, 2
+		}
+		size += 2000
+		b.adjust(latency, term, size)
+	}
+	if got := int(b.limiter.Limit()/1e6 + 0.5); got != 56 {
+		t.Errorf("it allows %d MB/s, want 56", got)
 	}
 }

@@ -19,6 +19,7 @@ type council struct {
 	delay     time.Duration
 	mail      map[time.Duration][]func()
 	takeovers int
+	signs     bool // the sealer is in the quorum
 }
 
 func newCouncil(delay time.Duration) *council {
@@ -53,7 +54,7 @@ func (c *council) run(d time.Duration) {
 			if c.down[seat] {
 				continue
 			}
-			c.sealing[seat], _ = c.turns[seat].Look(c.now, uint8(seat), c.log(), c.heads[seat])
+			c.sealing[seat], _ = c.turns[seat].Look(c.now, uint8(seat), c.log(), c.heads[seat], c.signs)
 			if c.sealing[seat] && !was {
 				c.takeovers++
 			}
@@ -142,5 +143,21 @@ func TestOneVoterKeepsSealingHoweverManyHeadsThereAre(t *testing.T) {
 		if c.run(10 * time.Second); c.takeovers != before {
 			t.Errorf("with %d heads the sealer changed %d times", heads, c.takeovers-before)
 		}
+	}
+}
+
+func TestASealerThatStillSignsKeepsItsTurnThroughAQueueButNotThroughSilence(t *testing.T) {
+	t.Parallel()
+	c := newCouncil(14 * ms)
+	sealer, before := slices.Index(c.sealing[:], true), c.takeovers
+	c.signs, c.delay = true, 200*ms
+	if c.run(time.Second); c.takeovers != before {
+		t.Fatalf("late notices brought %d takeovers", c.takeovers-before)
+	}
+	c.delay = 14 * ms
+	c.run(time.Second)
+	c.down[sealer] = true
+	if c.run(350 * ms); !c.sealing[(sealer+1)%3] {
+		t.Errorf("after its notices have ended, the sealers are %v", c.sealing)
 	}
 }

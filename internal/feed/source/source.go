@@ -49,6 +49,8 @@ const (
 	alwaysAsked = 3
 	// wellAhead is the lead in log time, in milliseconds, that makes up for being further away.
 	wellAhead = 100
+	// near is a gap, in entries, that is not worth new connections.
+	near = 2000
 )
 
 // Chooser remembers which sources have been tried. The zero value is ready for use.
@@ -56,6 +58,7 @@ type Chooser struct {
 	searches int
 	last     string   // the source of the last stream
 	dry      []string // those whose streams have brought nothing, since the last one that did
+	gap      uint64   // that the last fetch set out to close, unless a stream has followed it
 }
 
 // Ask returns the addresses for the next search. Those that do not fit take turns.
@@ -96,6 +99,22 @@ func (c *Chooser) beats(h Head, o, nearer Offer) bool {
 		return nearer.Address == c.last
 	}
 	return o.Time > nearer.Time+wellAhead
+}
+
+// Fetches reports whether to close the gap to the chosen offer from several sources at once, and not by streaming from that one.
+// A stream shares its path with the live batches, and so gains slowly. But the log grows during each search, by more the busier
+// it is and the further the voters are apart. So the voter fetches for as long as that halves the gap.
+// If learners spared the voters the last fetch, an eighth is enough: what is left to a stream falls on one voter of a bare quorum.
+func (c *Chooser) Fetches(h Head, o Offer, spared bool) bool {
+	gap, most := o.Size-min(o.Size, h.Size), c.gap/2
+	if spared {
+		most = c.gap - c.gap/8
+	}
+	if gap <= near || c.gap > 0 && gap > most {
+		gap = 0
+	}
+	c.gap = gap
+	return gap > 0
 }
 
 // Ended notes that the stream from an address is over, and whether the voter's log grew by it.

@@ -91,3 +91,35 @@ func TestWhoHasAllThatASuccessorInherits(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoterFetchesUntilOnlyTheLogsGrowthIsLeft(t *testing.T) {
+	for _, growth := range []uint64{0, 2000, 30_000, 300_000} { // during one search
+		var c source.Chooser
+		gap := uint64(5_000_000)
+		for fetches := 0; c.Fetches(source.Head{}, source.Offer{Size: gap}, false); fetches++ {
+			if gap = gap/4 + growth; fetches > 10 {
+				t.Fatalf("with a growth of %d it never streams", growth)
+			}
+		}
+		if gap > max(2000, 2*growth) {
+			t.Errorf("with a growth of %d it streams %d behind", growth, gap)
+		}
+		if !c.Fetches(source.Head{}, source.Offer{Size: 5_000_000}, false) {
+			t.Errorf("with a growth of %d it does not fetch after a stream that fell behind", growth)
+		}
+	}
+}
+
+func TestAVoterStaysWithLearnersThatGainSlowly(t *testing.T) {
+	const growth = 3000
+	var c source.Chooser
+	gap := uint64(100_000)
+	for fetches := 0; c.Fetches(source.Head{}, source.Offer{Size: gap}, fetches > 0); fetches++ {
+		if gap = gap*2/3 + growth; fetches > 10 {
+			t.Fatal("it never streams")
+		}
+	}
+	if gap > 5*growth {
+		t.Errorf("it leaves %d entries to one voter's stream", gap)
+	}
+}

@@ -2,16 +2,20 @@ package stripe
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
+
+	"tally/internal/base/manysha"
 )
 
 // Block is a whole payload, from which any of its chunks can be made. It is safe for concurrent use.
 type Block struct {
 	Seal
-	data []byte // the payload, padded to whole chunks
+	data [][]byte // the pieces of the payload, padded to whole chunks
 
 	coding sync.Once
 	hashed Set
@@ -19,11 +23,14 @@ type Block struct {
 	tree   []Digest // node i has the children 2i and 2i+1, and the leaves fill the second half
 }
 
-// Split codes a payload, which it keeps. It completes the seal but for the signature, which the caller sets.
-func Split(s Seal, payload []byte) *Block {
-	s.Length = uint32(len(payload))
-	padding := s.chunkBytes()*int(s.Data) - len(payload)
-	b := newBlock(s, append(payload, make([]byte, padding)...))
+// Split codes a payload that comes in pieces, which it keeps. It completes the seal but for the signature, which the caller sets.
+func Split(s Seal, payload ...[]byte) *Block {
+	s.Length = 0
+	for _, piece := range payload {
+		s.Length += uint32(len(piece))
+	}
+	padding := make([]byte, s.chunkBytes()*int(s.Data)-int(s.Length))
+	b := newBlock(s, append(slices.Clip(payload), padding)...)
 	b.coding.Do(b.code)
 	b.Root = b.tree[1]
 	return b
@@ -48,7 +55,7 @@ func Join(chunks []*Chunk) *Block {
 			pieces[i] = chunks[0].Bytes
 		}
 	}
-	b.data = bytes.Join(pieces, nil)
+	b.data[0] = bytes.Join(pieces, nil)
 	for i := range pieces {
 		if shards[i] == nil {
 			shards[i] = b.dataChunk(i)[:0] // The library rebuilds into the room behind an empty slice.
@@ -58,12 +65,25 @@ func Join(chunks []*Chunk) *Block {
 	return b
 }
 
-func newBlock(s Seal, data []byte) *Block {
+func newBlock(s Seal, data ...[]byte) *Block {
 	return &Block{Seal: s, data: data, tree: make([]Digest, 2<<s.height())}
 }
 
 // Payload is what was split. Do not change it.
-func (b *Block) Payload() []byte { return b.data[:b.Length:b.Length] }
+func (b *Block) Payload() []byte { return b.slice(0, int(b.Length)) }
+
+// slice copies only what does not lie in one piece.
+func (b *Block) slice(from, length int) (joined []byte) {
+	for _, piece := range b.data {
+		skipped := min(from, len(piece))
+		from, piece = from-skipped, piece[skipped:]
+		if len(joined) == 0 && len(piece) >= length {
+			return piece[:length:length]
+		}
+		joined = append(joined, piece[:min(len(piece), length-len(joined))]...)
+	}
+	return joined
+}
 
 // Chunk makes one chunk. It gives nil if the sealer's chunks were not those of one payload,
 // since whoever passed such a chunk on would be taken for the liar.
@@ -80,8 +100,7 @@ func (b *Block) Chunk(index int) *Chunk {
 }
 
 func (b *Block) dataChunk(i int) []byte {
-	size := b.chunkBytes()
-	return b.data[i*size : (i+1)*size : (i+1)*size]
+	return b.slice(i*b.chunkBytes(), b.chunkBytes())
 }
 
 // code makes the parity and the tree. Most learners never need either.
@@ -100,13 +119,14 @@ func (b *Block) code() {
 // repeat codes a block that travels whole: each chunk is the payload itself, and so all have one leaf.
 func (b *Block) repeat(leaves []Digest) {
 	var leaf Digest
+	payload := b.Payload()
 	if b.hashed == 0 {
-		leaf = leafOf(b.data)
+		leaf = leafOf(payload)
 	} else {
 		leaf = leaves[bits.TrailingZeros32(uint32(b.hashed))]
 	}
 	for i := range b.chunks {
-		b.chunks[i], leaves[i] = b.data, leaf
+		b.chunks[i], leaves[i] = payload, leaf
 	}
 }
 
@@ -119,8 +139,13 @@ func (b *Block) encode(leaves []Digest) {
 		}
 	}
 	must(coderFor(b.Code).Encode(b.chunks))
-	for i := range (b.Chunks() &^ b.hashed).Each {
-		leaves[i] = leafOf(b.chunks[i])
+	h, sums, unhashed := manysha.Get(), new([Count][sha256.Size]byte), b.Chunks()&^b.hashed
+	for i := range unhashed.Each {
+		h.Add(&sums[i], b.chunks[i])
+	}
+	h.Done()
+	for i := range unhashed.Each {
+		leaves[i] = Digest(sums[i][:])
 	}
 }
 

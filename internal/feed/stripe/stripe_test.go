@@ -128,3 +128,18 @@ func TestSmallBlocksLoadAllStripesAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestWhereAPayloadIsCutIntoPiecesMakesNoDifference(t *testing.T) {
+	t.Parallel()
+	payload := []byte("a payload that does not fill its last chunk")
+	for _, code := range []Code{{Data: 1, Total: 3}, {Data: 4, Total: 5}, {Data: 16, Total: 20}} {
+		want := Split(Seal{Code: code}, payload).Seal
+		for j := range len(payload) + 1 {
+			for i := range j + 1 {
+				if b := Split(Seal{Code: code}, payload[:i], payload[i:j], payload[j:]); b.Seal != want || !bytes.Equal(b.Payload(), payload) {
+					t.Fatalf("%+v, cut at %d and %d, is another block", code, i, j)
+				}
+			}
+		}
+	}
+}

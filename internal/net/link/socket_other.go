@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"tally/internal/net/link/engine"
 )
@@ -26,13 +27,13 @@ func (s *socket) send(to netip.AddrPort, size int, packets []byte) {
 	}
 }
 
-// receive gives take all that comes, until the socket is closed.
-func (s *socket) receive(take func([]datagram)) {
+// receive gives take all that comes, until the socket is closed. Its times count from started.
+func (s *socket) receive(started time.Time, take func([]datagram)) {
 	for buffer := make([]byte, 1<<16); ; {
 		n, from, err := s.ReadFromUDPAddrPort(buffer)
 		switch {
 		case err == nil:
-			take([]datagram{{packets: buffer[:n], size: n, from: from}})
+			take([]datagram{{packets: buffer[:n], size: n, from: from, arrived: time.Since(started)}})
 		case errors.Is(err, net.ErrClosed):
 			return
 		}

@@ -6,7 +6,9 @@ import (
 	"io"
 	"math"
 	"net"
+	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,13 +40,36 @@ func Detach(conn net.Conn) (fd int, err error) {
 	return fd, err
 }
 
-// Offer writes as much of p as the kernel takes at once. It leaves any error for a Write of the rest to find.
-func Offer(conn net.Conn, p []byte) (n int) {
-	_ = control(conn, func(fd int) (err error) {
-		n, err = unix.SendmsgN(fd, p, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-		return err
-	})
-	return max(n, 0)
+// offering is the memory of one offer. A crowd makes one for each command, so it leaves no garbage.
+type offering struct {
+	bytes []byte
+	taken int
+	send  func(fd uintptr)
+}
+
+var offerings = sync.Pool{New: func() any {
+	o := new(offering)
+	o.send = func(fd uintptr) {
+		// The call never waits. Unless it is raw, the runtime's monitor hands this thread's processor to another during each slow one.
+		start := unsafe.Pointer(unsafe.SliceData(o.bytes))
+		if n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(start), uintptr(len(o.bytes)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0); errno == 0 {
+			o.taken = int(n)
+		}
+	}
+	return o
+}}
+
+func offer(conn *net.TCPConn, p []byte) int {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	o := offerings.Get().(*offering)
+	defer offerings.Put(o)
+	o.bytes, o.taken = p, 0
+	_ = raw.Control(o.send) // The next Write finds any error.
+	o.bytes = nil
+	return o.taken
 }
 
 // SendingOn asks the kernel about conn. It gives zeros if the kernel does not say.

@@ -11,8 +11,9 @@ import (
 // Detach needs Linux.
 func Detach(net.Conn) (int, error) { return 0, errors.ErrUnsupported }
 
-// Offer leaves all of its bytes for a Write.
-func Offer(net.Conn, []byte) int { return 0 }
+func emptyQueue(context.Context, net.Listener) {}
+
+func offer(*net.TCPConn, []byte) int { return 0 }
 
 // SendingOn gives zeros, since only Linux is asked.
 func SendingOn(net.Conn) Sending { return Sending{} }

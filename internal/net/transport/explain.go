@@ -36,12 +36,17 @@ func explainDial(address string, err error) error {
 	return err
 }
 
+// internalError is the alert with which crypto/tls refuses a hello. It exports no type for one that it has received.
+const internalError = tls.AlertError(80)
+
 var errProxy = errors.New("the proxy")
 
 // explainHandshake adds to a failed handshake what this host can know of its cause.
 func explainHandshake(address string, err error) error {
 	hint := ""
-	switch {
+	switch alert, _ := errors.AsType[*net.OpError](err); {
+	case alert != nil && alert.Op == "remote error" && alert.Err.Error() == internalError.Error():
+		return fmt.Errorf("TLS with %s: %w: %w", address, err, ErrBusy)
 	case errors.As(err, new(tls.RecordHeaderError)):
 		hint = " (what listens there is no Tally node)"
 	case errors.Is(err, context.DeadlineExceeded):

@@ -21,7 +21,7 @@ func greet(conn io.ReadWriter, cluster string) error {
 	}
 	reason, err := readText(conn)
 	if err != nil {
-		return fmt.Errorf("it did not accept the connection (its log says why; this credential may be revoked, expired or from another CA): %w", err)
+		return fmt.Errorf("it did not accept the connection (its log says why; this credential may be revoked, replaced by a renewal, expired or from another CA): %w", err)
 	}
 	if reason != "" {
 		return fmt.Errorf("%w: %q", ErrRefused, reason)

@@ -47,6 +47,10 @@ type link struct {
 	steering tcp.Steering
 	gathered *[]byte // non-nil while writes are held back
 
+	// The layers above lie here. Among thousands of connections, each object of its own would miss the cache for every message.
+	secured stream
+	given   Conn
+
 	requestBy atomic.Pointer[time.Time] // until when a stop waits for it
 }
 
@@ -200,8 +204,9 @@ type stream struct {
 }
 
 func newConn(secure *tls.Conn, l *link) *Conn {
-	s := &stream{Conn: secure, link: l}
-	return &Conn{Conn: s, Peer: l.peer, stream: s}
+	l.secured = stream{Conn: secure, link: l}
+	l.given = Conn{Conn: &l.secured, Peer: l.peer, stream: &l.secured}
+	return &l.given
 }
 
 // brakedRead holds about two calls.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -69,9 +71,9 @@ func (r *recorder) Write(p []byte) (int, error) {
 	return 0, io.ErrClosedPipe
 }
 
-func helloFor(ctx context.Context, protocol string) []byte {
+func helloFor(ctx context.Context, protocols ...string) []byte {
 	r := new(recorder)
-	_ = tls.Client(r, &tls.Config{ServerName: "node", NextProtos: []string{protocol}, CurvePreferences: []tls.CurveID{tls.X25519}}).HandshakeContext(context.WithoutCancel(ctx))
+	_ = tls.Client(r, &tls.Config{ServerName: "node", NextProtos: protocols, CurvePreferences: []tls.CurveID{tls.X25519}}).HandshakeContext(context.WithoutCancel(ctx))
 	return r.written
 }
 
@@ -133,4 +135,41 @@ func TestAStrangerMaySendLittleMoreThanACredential(t *testing.T) {
 	if err == nil || strings.Contains(err.Error(), "remote error") {
 		t.Errorf("the node has read the certificate to its end: %v", err)
 	}
+}
+
+// Each caller has a host of its own, and there are more of them than the lobby holds.
+func TestACrowdsHellosShareOneRateAndTheRestAreTurnedAwayAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		p, hello := servePipes(t), helloFor(t.Context(), transport.Submit)
+		var callers, arrived sync.WaitGroup
+		start := time.Now()
+		arrived.Add(3000)
+		var served, keptInVain atomic.Int32
+		for i := range 3000 {
+			callers.Go(func() {
+				conn := p.dial(fmt.Sprintf("2001:db8::%x", i))
+				arrived.Done()
+				if began := time.Now(); answered(conn, hello) {
+					served.Add(1)
+				} else if time.Since(began) > 0 {
+					keptInVain.Add(1)
+				}
+			})
+		}
+		arrived.Wait()
+		time.Sleep(10 * time.Millisecond) // for the limit on accepts, which all callers share
+		for _, protocols := range [][]string{{transport.Peer, "tally-voter"}, {"h2"}} {
+			if began := time.Now(); !answered(p.dial("192.0.2.1"), helloFor(t.Context(), protocols...)) || time.Since(began) > 0 {
+				t.Errorf("%v had to wait behind them", protocols)
+			}
+		}
+		time.Sleep(time.Second - time.Since(start))
+		if n := served.Load(); n < 250 || n > 350 {
+			t.Errorf("one core answered %d in a second", n)
+		}
+		if callers.Wait(); keptInVain.Load() > 0 {
+			t.Errorf("%d waited, and were then turned away", keptInVain.Load())
+		}
+	})
 }

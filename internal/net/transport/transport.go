@@ -37,6 +37,7 @@ const (
 	Submit   = "tally-submit/1"
 	Read     = "tally-read/1"
 	Snapshot = "tally-snapshot/1"
+	Runs     = "tally-runs/1"
 	Tunnel   = "tally-tunnel/1"
 	Notary   = "tally-notary/1"
 )
@@ -49,9 +50,10 @@ var callers = map[string]pki.Roles{
 	Feed:     pki.Node | pki.Reader,
 	Mesh:     pki.Node,
 	Snapshot: pki.Node,
+	Runs:     pki.Node,
 	Tunnel:   pki.Learner,
 	Submit:   pki.Client,
-	Read:     pki.Node | pki.Client | pki.Reader | pki.Admin,
+	Read:     pki.Node | pki.OfOwner | pki.Reader | pki.Admin,
 }
 
 const (
@@ -172,7 +174,8 @@ type Conn struct {
 }
 
 // Dial connects to the node at address. The context bounds the dial only, and so does a 10 s limit.
-// The far end is some voter or learner of this cluster, or for the protocol Notary some notary: check Peer if it matters which.
+// The far end is some voter or learner of this cluster, for the protocol Notary some notary, and for Read perhaps a branch of the caller's.
+// Check Peer if it matters which.
 func (t *Transport) Dial(ctx context.Context, address, protocol string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -224,6 +227,8 @@ func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls
 	switch {
 	case protocol == Notary:
 		settings = t.config.Credentials.NotaryConfig
+	case protocol == Read:
+		settings = t.config.Credentials.ReadConfig
 	case protocol == "h2":
 		settings = t.config.Credentials.WebConfig
 	case l.source:

@@ -20,6 +20,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tally/internal/base/budget"
+	"tally/internal/base/hostport"
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
@@ -72,6 +73,8 @@ type Node struct {
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
 	Notary  string   `json:"notary,omitempty"`   // host:port of a voter's notary, until an operator appoints another
 
+	Probes    string   `json:"probes,omitempty"`    // host:port to bind for probes of health that have no certificate
+	StopDelay Duration `json:"stop_delay,omitzero"` // for which a node that is told to stop is not ready, and still serves
 	file string // that these were read from, if any
 }
 
@@ -174,6 +177,9 @@ func (n Node) Check() error {
 	if n.Memory > 0 && n.Memory < minMemory {
 		err = errors.Join(err, fmt.Errorf(`"memory" must be at least %s, or left out`, minMemory))
 	}
+	if _, _, bad := net.SplitHostPort(n.Probes); n.Probes != "" {
+		err = errors.Join(err, checkField("probes", bad))
+	}
 	if n.Retain > 0 && n.Archive == "" {
 		err = errors.Join(err, errors.New(`"retain" needs "archive": a node deletes only what the archive holds`))
 	}
@@ -213,10 +219,23 @@ func CheckAddress(address string) error {
 	return nil
 }
 
-// IsLoopback reports whether an address can be reached only from its own host.
-func IsLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address) // What is no address is no loopback address.
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
+// maxAlsoNamed keeps a certificate well within what a handshake may carry, in bytes of all names together.
+const maxAlsoNamed = 1024
+
+// CheckAlsoNamed refuses further names for a certificate that no client could ever match.
+func CheckAlsoNamed(roles pki.Roles, hosts []string) error {
+	if len(hosts) > 0 && !roles.Has(pki.Server) {
+		return errors.New("only a node's certificate names hosts")
+	} else if len(strings.Join(hosts, ",")) > maxAlsoNamed {
+		return fmt.Errorf("a certificate's further names may have %d characters together", maxAlsoNamed)
+	}
+	for _, host := range hosts {
+		name := strings.TrimPrefix(host, "*.")
+		if CheckAddress(net.JoinHostPort(name, "1")) != nil || strings.Contains(name, ":") && net.ParseIP(host) == nil {
+			return fmt.Errorf("%q is not a DNS name or an IP address; give it with no port, such as tally.example", host)
+		}
+	}
+	return nil
 }
 
 // CheckNotary refuses a notary on its voter's own host, since a snapshot of that host would take both back together.
@@ -227,7 +246,7 @@ func CheckNotary(notary, voter string) error {
 	}
 	host, _, _ := net.SplitHostPort(notary)
 	voterHost, _, _ := net.SplitHostPort(voter)
-	if notary == voter || !IsLoopback(voter) && (IsLoopback(notary) || strings.EqualFold(host, voterHost)) {
+	if notary == voter || !hostport.IsLoopback(voter) && (hostport.IsLoopback(notary) || strings.EqualFold(host, voterHost)) {
 		return fmt.Errorf("%s is on the voter's own host; a notary needs another, which is never restored together with that one", notary)
 	}
 	return nil
@@ -257,8 +276,8 @@ func CheckHolder(id pki.Identity, address string) error {
 	switch {
 	case id.Roles == 0:
 		return fmt.Errorf("%s needs at least one role", id.Name)
-	case verify.Owner(id.Name) != id.Name && id.Roles != pki.Client:
-		return fmt.Errorf("%.64q: a name with a + is one of its owner's credentials, so its one role is client", id.Name)
+	case verify.Owner(id.Name) != id.Name && id.Roles.Has(^pki.OfOwner):
+		return fmt.Errorf("%.64q: a name with a + is one of its owner's credentials, so its role is client or viewer", id.Name)
 	case id.Roles == pki.Voter || id.Roles == pki.Learner || id.Roles == pki.Notary:
 		if err := CheckAddress(address); err != nil {
 			return fmt.Errorf("the address of %s: %w", id.Name, err)

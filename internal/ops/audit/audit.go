@@ -3,7 +3,7 @@
 //
 // Each kind of copy has a reader that proves its entries certified. They all feed one replay,
 // which runs the state machine and compares every stored result and every agreed state hash.
-// An audit changes nothing, and its memory does not grow with the log.
+// An audit changes nothing, and its memory grows only with the state. It keeps old references as a voter does, in a folder of its own.
 package audit
 
 import (
@@ -30,6 +30,8 @@ type Options struct {
 	NoEnd error
 	// Rehearse goes on, after a sound replay, to try the upgrade to this build's rules and state machine. Any copy will do for that, so it needs no end.
 	Rehearse bool
+	// Runs is a folder in which the runs of old references are made, and stay. Without it they go in a temporary one.
+	Runs string
 	// Progress, if set, is told how many more bytes have been checked.
 	Progress func(bytes int64)
 }
@@ -51,6 +53,9 @@ type Report struct {
 	Replayed uint64 `json:"replayed"`
 	// StateHashes counts the checkpoints where the replay matched the hash that two seats logged.
 	StateHashes uint64 `json:"state_hashes"`
+	// Searches counts the voters' searches of old references that were made again. SearchesInPart counts those that also reach into runs from before the replay.
+	Searches       uint64 `json:"searches,omitempty"`
+	SearchesInPart uint64 `json:"searches_in_part,omitempty"`
 	// CertifiedAt is the log time of the certificate that the copy was last checked under.
 	CertifiedAt time.Time `json:"certified_at,omitzero"`
 	// Against lists the sizes of the ends from outside that the copy matched.
@@ -100,7 +105,7 @@ func (r *replay) finish(err error) (Report, error) {
 	default:
 		r.report.Verdict = Sound
 	}
-	return r.report, err
+	return r.report, errors.Join(err, r.runs.close())
 }
 
 // conclude judges a copy that has been read to its end.

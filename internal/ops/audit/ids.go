@@ -5,13 +5,14 @@ import (
 	"slices"
 	"sync"
 
+	"tally/internal/consensus"
 	"tally/verify"
 )
 
 const (
 	idGeneration = 1 << 22
 	// maxGenerations bounds the memory for ids. The full ones hold more than a voter may remember.
-	maxGenerations = 8
+	maxGenerations = consensus.WindowIDs/idGeneration + 2
 	idShards       = 4 // They are filled side by side, since nearly every insertion misses the cache.
 )
 

@@ -15,7 +15,8 @@ import (
 func (r *replay) rehearse() error {
 	index := r.entries.Size()
 	changes := r.applier.Facts().Upgrade(r.applier.Version(), max(r.applier.Time(), r.report.CertifiedAt.UnixMilli()), verify.Hash{1})
-	if _, err := r.applier.Apply(index, verify.Entry{Kind: verify.KindFacts, Command: verify.Amendment{Changes: changes}.Append(nil)}); err != nil {
+	upgrade := verify.Entry{Kind: verify.KindFacts, Command: verify.Amendment{Changes: changes}.Append(nil)}
+	if _, err := r.applier.Apply(index, upgrade, upgrade.Leaf()); err != nil {
 		return faultAt(index, "the upgrade would stop every node: %v", errors.Unwrap(err))
 	}
 	upgraded, want, err := r.hashNow(r.applier, &r.tables)

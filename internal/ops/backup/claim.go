@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tally/internal/references/runs"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 )
@@ -89,5 +90,5 @@ func reclaim(fsys disk.FS, dir string, own []byte) (io.Closer, error) {
 
 // clearBackup deletes all that a backup writes, but its claim.
 func clearBackup(fsys disk.FS, dir string) error {
-	return remove(fsys, dir, append(replaced(), evidenceDir, manifestName, store.LockName))
+	return remove(fsys, dir, append(replaced(), evidenceDir, runs.Dir, manifestName, store.LockName))
 }

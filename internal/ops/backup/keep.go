@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"io/fs"
-	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -82,7 +81,7 @@ func (to Target) oldKind(m Manifest) retention.Kind {
 func (to Target) keep(existing []File, dir string) error {
 	folders := []string{dir, filepath.Dir(dir), to.Data}
 	for _, f := range existing {
-		if path.Dir(f.Name) == evidenceDir {
+		if stays(f.Name) {
 			continue
 		}
 		name := filepath.Join(dir, f.Name)

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"tally/internal/base/jsonfile"
+	"tally/internal/references/runs"
 	"tally/internal/replica/snapshot"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
@@ -81,7 +82,7 @@ func replaced() []string { return append(store.Names(), snapshot.Dir) }
 // belongs reports whether a backup may hold a file of this name. No other is ever copied, in either direction.
 func belongs(name string) bool {
 	top, _, _ := strings.Cut(name, "/")
-	return fs.ValidPath(name) && strings.Count(name, "/") <= 1 && (top == evidenceDir || slices.Contains(replaced(), top))
+	return fs.ValidPath(name) && strings.Count(name, "/") <= 1 && (top == evidenceDir || top == runs.Dir || slices.Contains(replaced(), top))
 }
 
 func parseManifest(data []byte) (m Manifest, err error) {
@@ -175,4 +176,8 @@ func writeFile(fsys disk.FS, name string, fill func(io.Writer) error) error {
 func Holds(fsys disk.FS, dir string) bool {
 	files, _ := fsys.List(dir) // Its reader says why it cannot be read.
 	return slices.ContainsFunc(files, func(f disk.Info) bool { return f.Name == manifestName || f.Name == claimName })
+}
+
+func hashFile(ctx context.Context, fsys disk.FS, name string) (verify.Hash, error) {
+	return pourFile(ctx, io.Discard, fsys, name)
 }

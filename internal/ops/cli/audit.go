@@ -24,9 +24,9 @@ import (
 )
 
 type auditFlags struct {
-	genesis, node  string
-	against        []string
-	thin, rehearse bool
+	genesis, node, runs string
+	against             []string
+	thin, rehearse      bool
 }
 
 func (a *app) auditCommand() *cobra.Command {
@@ -62,6 +62,7 @@ func (a *app) replayCommand(flags auditFlags, command *cobra.Command) *cobra.Com
 	command.Flags().StringArrayVar(&flags.against, "against", nil, "a receipt or certificate `file` that the copy must reach and match; give it as often as you like")
 	command.Flags().StringVar(&flags.genesis, "genesis", "", "your own copy of the genesis file (default: that of the connection settings)")
 	command.Flags().StringVar(&flags.node, "node", "", "audit what the node at this address serves; it takes the reader role")
+	command.Flags().StringVar(&flags.runs, "runs", "", "make the runs of old references in this `folder`, and keep them (default: a temporary one)")
 	command.Flags().BoolVar(&flags.thin, "thin", false, "with --node, check attachments by their hashes only, as a thin learner holds them")
 	return command
 }
@@ -73,7 +74,7 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 		return err
 	}
 	bar, started := a.progress("auditing", -1, true), time.Now()
-	options := audit.Options{Genesis: genesis, Rehearse: flags.rehearse, Progress: func(n int64) { _ = bar.Add64(n) }}
+	options := audit.Options{Genesis: genesis, Rehearse: flags.rehearse, Runs: flags.runs, Progress: func(n int64) { _ = bar.Add64(n) }}
 	if genesis.Machine == a.program.MachineName {
 		options.Machine = a.program.Machine
 	}
@@ -210,6 +211,12 @@ func printAudit(w io.Writer, r audit.Report, o audit.Options, took time.Duration
 		t.row("Against", fmt.Sprintf("the genesis, and your certificates up to one of %d entries", slices.Max(r.Against)))
 	}
 	t.row("Replayed", fmt.Sprintf("%s entries, matching %s agreed state hashes", count(r.Replayed), count(r.StateHashes)))
+	if r.Searches > 0 {
+		t.row("Searched", fmt.Sprintf("the old references again, for %s batches", count(r.Searches)))
+	}
+	if r.SearchesInPart > 0 {
+		t.row("Not checked", fmt.Sprintf("the searches of %s batches, in runs from before the replay; give --runs a copy of a voter's", count(r.SearchesInPart)))
+	}
 	if r.Rehearsed != "" {
 		t.row("Rehearsed", "the upgrade to "+r.Rehearsed)
 	}

@@ -20,6 +20,10 @@ func (a *app) clientConfig(node string) (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
+	return a.clientConfigOf(c, node)
+}
+
+func (a *app) clientConfigOf(c connection, node string) (client.Config, error) {
 	nodes := slices.Concat(c.Settings.Learners, c.Settings.Voters)
 	for _, seat := range c.Genesis.Membership.Seats {
 		if !slices.Contains(nodes, seat.Address) {
@@ -136,16 +140,20 @@ func (a *app) read(command *cobra.Command, f *readFlags, get readFunc) error {
 	return a.withReaderFor(f, func(r *client.Reader) error {
 		ctx, cancel := a.deadline(command.Context())
 		defer cancel()
-		err := get(ctx, r, f.freshness())
-		switch {
-		case !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrPruned):
-		case f.freshness().Barrier:
-			return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node can prove", err)
-		case !f.unproved:
-			return fmt.Errorf("%w\nIf two voters are down, nothing new can be confirmed; --unproved takes a node's word", err)
-		}
-		return err
+		return f.advise(get(ctx, r, f.freshness()))
 	})
+}
+
+// advise adds to a read's error the flag that may get an answer.
+func (f *readFlags) advise(err error) error {
+	switch {
+	case !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrPruned):
+	case f.freshness().Barrier:
+		return fmt.Errorf("%w\nIf two voters are down, no barrier can pass; --stale reads what a node can prove", err)
+	case !f.unproved:
+		return fmt.Errorf("%w\nIf two voters are down, nothing new can be confirmed; --unproved takes a node's word", err)
+	}
+	return err
 }
 
 func parseNumber(what, text string) (uint64, error) {

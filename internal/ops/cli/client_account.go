@@ -68,6 +68,16 @@ func accountFields(account ledger.Account) map[string]any {
 	}
 }
 
+func accountStatus(account ledger.Account) string {
+	switch {
+	case account.Closed:
+		return "closed"
+	case account.Frozen:
+		return "frozen"
+	}
+	return "open"
+}
+
 func provedFields(p *client.ProvedAccount) map[string]any {
 	if p == nil {
 		return nil
@@ -84,7 +94,9 @@ const provedLine = "Proved: two voters have signed this state."
 
 // writeProved is writeVerified for an answer that rows prove, unless it is a node's word.
 func writeProved(w io.Writer, v client.Verified) {
-	if writeVerified(w, v); v.Unconfirmed == "" {
+	if writeVerified(w, v); v.Branch != "" {
+		fmt.Fprintf(w, "Proved to your branch at %s: two voters have signed this state.\n", plain(v.Branch))
+	} else if v.Unconfirmed == "" {
 		fmt.Fprintln(w, provedLine)
 	}
 }
@@ -93,14 +105,8 @@ func (a *app) printBalance(b client.Balance) error {
 	fields := accountFields(b.Account)
 	fields["verified"], fields["proved"], fields["all_proved"] = b.Verified, provedFields(b.Proved), b.AllProved()
 	return a.print(fields, func(w io.Writer) {
-		status := "open"
-		if b.Closed {
-			status = "closed"
-		} else if b.Frozen {
-			status = "frozen"
-		}
 		t := newTable(w, "ACCOUNT", "OWNER", "BALANCE", "ISSUING", "LAST ENTRY", "HELD", "CREDIT", "STATUS", "ASSET")
-		t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last, b.Held, b.Credit, status, b.Asset)
+		t.row(b.Number, b.Owner, b.Balance, b.Issuing, b.Last, b.Held, b.Credit, accountStatus(b.Account), b.Asset)
 		t.flush()
 		writeProved(w, b.Verified)
 	})

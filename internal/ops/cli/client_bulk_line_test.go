@@ -14,6 +14,7 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 )
 
 // slowLine takes so long for each byte that comes down.
@@ -45,6 +46,9 @@ func (c slowConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// connectingTakes covers the handshakes on a slow line and a busy machine. A job with less patience gets a client that has connected.
+const connectingTakes = 5 * time.Second
+
 // wantPaidSlowly sends a file over a line on which its answers take longer than the job's patience.
 func wantPaidSlowly(t *testing.T, perByte, patience time.Duration, text string) {
 	s := startSession(t, testcluster.Options{})
@@ -63,6 +67,15 @@ func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
 	}
 	sender := logtest.Must(client.New(settings))
 	defer sender.Close()
+	if patience < connectingTakes {
+		s.Await(func() error {
+			_, err := sender.Query(s.Context(), ledger.BatchQuery("may", ledger.Digest{}), client.Freshness{Barrier: true})
+			return err
+		})
+		line.mu.Lock()
+		line.heard, line.silence = time.Now(), 0 // A stall before the job excuses nothing.
+		line.mu.Unlock()
+	}
 	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(text), bulkfile.Format{})), Batch: "may", Patience: patience}
 	summary, err := job.Run(s.Context())
 	if err != nil || summary.Booked != summary.Commands {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -155,4 +156,22 @@ func TestAFlagIsNotTakenForTheValueOfTheOneBefore(t *testing.T) {
 		s.MustRun(append([]string{"transfer", "1", "2", "1"}, memo...)...)
 	}
 	s.wantBalance(2, 4)
+}
+
+func TestAFollowThatLosesEveryNodeSaysWhereToCarryOn(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	opened := logtest.Must(strconv.Atoi(s.field("index", "open", "2")))
+	var stderr bytes.Buffer
+	for ctx, killed := s.Context(), false; !killed && ctx.Err() == nil; { // On a busy host, it may time out before its first line.
+		stderr.Reset()
+		cli.Main(ctx, []string{"follow", "2", "--connection", s.UserDir("admin"), "--timeout", "2s"}, nil, interrupter(func() {
+			for _, voter := range s.Voters {
+				voter.Kill()
+			}
+			killed = true
+		}), &stderr)
+	}
+	if !strings.Contains(stderr.String(), "carry on with --from "+strconv.Itoa(opened+1)) {
+		t.Errorf("it says %s", &stderr)
+	}
 }

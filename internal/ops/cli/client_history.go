@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -19,8 +20,9 @@ import (
 // movementView is a movement as commands print it.
 type movementView struct {
 	entryView
-	Account uint64 `json:"account"`
-	Change  int64  `json:"change"`
+	Account      uint64  `json:"account"`
+	Change       int64   `json:"change"`
+	Counterparty *uint64 `json:"counterparty,omitempty"`
 	// These are left out for an entry from before the switch.
 	Balance *int64 `json:"balance,omitempty"`
 	Held    *int64 `json:"held,omitempty"`
@@ -33,7 +35,7 @@ type movementView struct {
 const hiddenSummary = "another name's legs, or holds that expired"
 
 func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) movementView {
-	v := movementView{entryView: entryView{Index: m.Index}, Account: account, Change: m.Step.Change, Hidden: m.Hidden, Unconfirmed: m.Unconfirmed}
+	v := movementView{entryView: entryView{Index: m.Index}, Account: account, Change: m.Step.Change, Counterparty: m.Counterparty, Hidden: m.Hidden, Unconfirmed: m.Unconfirmed}
 	if m.Hidden {
 		v.Summary = summarizeMovement(m)
 	} else {
@@ -142,6 +144,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 		if err != nil {
 			return cutShort(err, resumeFlags(genesis, from, readIn))
 		}
+		from, readIn = posting.Index+1, r.Trust().History().Cluster()
 		// An entry's lines go out in one write, so that a reader that resumes after the last index misses none.
 		var lines bytes.Buffer
 		for _, account := range slices.Sorted(maps.Keys(posting.Movements)) {
@@ -156,7 +159,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 			}
 		}
 		if written, err := lines.WriteTo(a.stdout); err != nil {
-			advice := "carry on with " + resumeFlags(genesis, posting.Index, r.Trust().History().Cluster())
+			advice := "carry on with " + resumeFlags(genesis, posting.Index, readIn)
 			if written > 0 && !takeBack(a.stdout, written) {
 				advice = "drop what was written of it, and " + advice
 			}

@@ -140,7 +140,7 @@ func (a *app) writeStatement(ctx context.Context, r *client.Reader, query client
 	return summary, rows.Flush()
 }
 
-const statementHeader = "index,id,submitter,command,change,balance,memo,result_proved,time,held,reference\n"
+const statementHeader = "index,id,submitter,command,change,balance,memo,result_proved,time,held,reference,counterparty\n"
 
 func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	var id, at string
@@ -153,7 +153,9 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	memo := string(m.Entry.Attachment)
 	if !utf8.ValidString(memo) {
 		memo = excerpt(m.Entry.Attachment)
-	} else if lost := m.Entry.Withheld; lost != nil {
+	} else if lost := m.Entry.Withheld; lost != nil && m.Certificate == nil {
+		memo = fmt.Sprintf("(%d bytes, not at this branch)", lost.Size)
+	} else if lost != nil {
 		memo = fmt.Sprintf("(%d bytes, lost)", lost.Size)
 	}
 	_, reference := ledger.Unwrap(m.Step.Command)
@@ -164,7 +166,15 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	writeCell(w, memo)
 	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
 	writeCell(w, reference.Text)
-	return w.WriteByte('\n')
+	_, err := fmt.Fprintf(w, ",%s\n", numberCell(m.Counterparty))
+	return err
+}
+
+func numberCell(number *uint64) string {
+	if number == nil {
+		return ""
+	}
+	return strconv.FormatUint(*number, 10)
 }
 
 func writeSummary(w io.Writer, s client.StatementSummary) {

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"tally/internal/api/admin"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 )
@@ -16,6 +18,7 @@ import (
 type healthCheck struct {
 	address, node string
 	live, wait    bool
+	maxStaleness  time.Duration
 }
 
 func (a *app) healthCommand() *cobra.Command {
@@ -31,12 +34,17 @@ func (a *app) healthCommand() *cobra.Command {
 			if len(args) == 1 {
 				check.address = args[0]
 			}
+			if command.Flags().Changed("max-staleness") && check.maxStaleness < admin.LeastStaleness {
+				return usageError("--max-staleness is at least %v", admin.LeastStaleness)
+			}
 			return a.health(command.Context(), check)
 		},
 	}
 	command.Flags().StringVar(&check.node, "config", "", "a node's folder: check that node, with its own credential")
 	command.Flags().BoolVar(&check.live, "live", false, "only check that the node's own work is not stuck")
 	command.Flags().BoolVar(&check.wait, "wait", false, "keep checking, up to --timeout")
+	command.Flags().DurationVar(&check.maxStaleness, "max-staleness", 0, "also fail if the node's log is older than this")
+	command.MarkFlagsMutuallyExclusive("live", "max-staleness")
 	return command
 }
 
@@ -50,6 +58,8 @@ func (a *app) health(ctx context.Context, check healthCheck) error {
 	probe, verdict := operator.Ready, "ready"
 	if check.live {
 		probe, verdict = operator.Live, "alive"
+	} else if check.maxStaleness != 0 {
+		probe += "?max_staleness=" + check.maxStaleness.String()
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/node/config"
+	"tally/internal/base/hostport"
 	"tally/internal/ops/site"
 )
 
@@ -97,4 +97,4 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 	})
 }
 
-func isRemote(node site.Node) bool { return !config.IsLoopback(node.Address) }
+func isRemote(node site.Node) bool { return !hostport.IsLoopback(node.Address) }

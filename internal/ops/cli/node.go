@@ -85,10 +85,12 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.StringVar(&s.Listen, "listen", s.Listen, "HOST:PORT to bind (default: the address)")
 	flags.StringVar(&s.Proxy, "proxy", s.Proxy, "socks5://HOST:PORT for every outgoing connection")
 	flags.StringSliceVar(&s.Peers, "peer", s.Peers, "HOST:PORT of a node to ask first")
+	flags.StringVar(&s.Probes, "probes", s.Probes, "HOST:PORT at which to answer /livez, /readyz and gRPC health checks with no TLS (default: none)")
 	if role == pki.Notary {
 		return flags
 	}
-	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the continuity mark (default /dev/shm/tally)")
+	flags.Var(&s.StopDelay, "stop-delay", "after SIGTERM, go on serving for this long while not ready, so that a balancer can notice")
+	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the rollback marker (default /dev/shm/tally)")
 	flags.StringVar(&s.Archive, "archive", s.Archive, "a folder or s3://BUCKET/PREFIX that keeps the whole log")
 	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
 	flags.Var(&s.Memory, "memory", "how much memory the node may use, such as 4GiB (default: its cgroup's limit, or the host's memory)")
@@ -122,7 +124,7 @@ func override(settings, given *pflag.FlagSet) (err error) {
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) error {
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
-		Logger: a.logger(options.verbose), OneClock: options.oneClock,
+		Logger: a.logger(options.verbose), OwnsProcess: true, OneClock: options.oneClock,
 	}
 	if err := options.lab.apply(&c); err != nil {
 		return err
@@ -137,6 +139,7 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	tuning.Start(ctx, role == pki.Voter, limits.Memory)
 	// The node's last error must not keep it from exiting, and so from being restarted.
 	signal.Ignore(syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGHUP) // Tools send it after changing certificates, which a node reads again by itself.
 	a.stderr = logqueue.Impatient(a.stderr)
 	return node.Run(ctx, c)
 }

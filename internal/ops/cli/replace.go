@@ -48,10 +48,19 @@ func (a *app) replace(ctx context.Context, seat, address, notary string) error {
 	}
 	defer o.Close()
 	bar := a.progress("catching up", 1, false)
-	done, err := o.Replace(ctx, operator.Replacement{Seat: seat, Address: address, Notary: notary, Patience: a.timeout, Progress: func(verified, target uint64) {
+	r := operator.Replacement{Seat: seat, Address: address, Notary: notary, Patience: a.timeout}
+	r.Progress = func(verified, target uint64) {
 		bar.ChangeMax64(int64(max(verified, target)) + 1)
 		_ = bar.Set64(int64(verified))
-	}})
+	}
+	r.Seated = func(done operator.Replaced) {
+		_ = bar.Finish()
+		if !a.json {
+			fmt.Fprintf(a.stderr, "%s has the seat. The voters now check whether the disk of %s may go, which tally release can also do later.\n", plain(done.Identity), plain(done.Outgoing))
+		}
+		bar = a.progress("checking", 1, false)
+	}
+	done, err := o.Replace(ctx, r)
 	_ = bar.Finish()
 	if err != nil {
 		return orUnavailable(err, exitFailed)

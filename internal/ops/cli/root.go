@@ -182,6 +182,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 		a.voterCommand(),
 		a.learnerCommand(),
 		a.notaryCommand(),
+		a.branchCommand(),
 	)
 	group("Set up",
 		a.initCommand(),
@@ -200,6 +201,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	group("Settle", a.settleCommands()...)
 	group("Read and prove",
 		a.balanceCommand(),
+		a.accountsCommand(),
 		a.historyCommand(),
 		a.statementCommand(),
 		a.followCommand(),
@@ -214,6 +216,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	group("Operate",
 		a.statusCommand(),
 		a.healthCommand(),
+		a.profileCommand(),
 		a.benchCommand(),
 		a.replaceCommand(),
 		a.releaseCommand(),
@@ -231,6 +234,7 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	)
 	group("Audit",
 		a.auditCommand(),
+		a.exportCommand(),
 	)
 	return root
 }

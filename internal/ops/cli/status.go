@@ -44,6 +44,7 @@ func orUnavailable(err error, otherwise int) error {
 func (a *app) statusCommand() *cobra.Command {
 	var all, wait, web bool
 	var port uint16
+	var only []string
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the voters, notaries and learners, and every alarm",
@@ -57,18 +58,20 @@ func (a *app) statusCommand() *cobra.Command {
 			if web {
 				return a.statusPage(command.Context(), port)
 			}
-			return a.status(command.Context(), all, wait)
+			return a.status(command.Context(), all, wait || len(only) > 0, only)
 		},
 	}
 	command.Flags().BoolVar(&all, "all", false, "list every learner, not only those furthest behind")
 	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until every voter votes, every learner serves and all have the newest revocations; other alarms then leave the exit code 0")
+	command.Flags().StringSliceVar(&only, "wait-for", nil, "like --wait, but only for the voters, their notaries and the node of this `name`")
 	command.Flags().BoolVar(&web, "web", false, "serve a live page to a browser on this machine, until Ctrl-C")
 	command.Flags().Uint16Var(&port, "port", 0, "the page's port on 127.0.0.1 (default any free one)")
 	command.MarkFlagsMutuallyExclusive("web", "wait")
+	command.MarkFlagsMutuallyExclusive("web", "wait-for")
 	return command
 }
 
-func (a *app) status(ctx context.Context, all, wait bool) error {
+func (a *app) status(ctx context.Context, all, wait bool, only []string) error {
 	o, err := a.operator()
 	if err != nil {
 		return err
@@ -78,7 +81,7 @@ func (a *app) status(ctx context.Context, all, wait bool) error {
 	if wait {
 		waiting, cancel := a.deadline(ctx)
 		defer cancel()
-		unsettled = o.AwaitSettled(waiting)
+		unsettled = o.AwaitSettled(waiting, only...)
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
@@ -138,6 +141,7 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	if len(learners) < len(c.Learners) {
 		fmt.Fprintf(w, "These are the %d of %d learners that are furthest behind; --all lists every one.\n", len(learners), len(c.Learners))
 	}
+	printSlow(w, c.Voters)
 	if lacking := c.LackTrust; len(lacking) > 0 {
 		rest := ""
 		if !all && len(lacking) > most {
@@ -153,6 +157,17 @@ func printCluster(w io.Writer, c operator.Cluster, all bool) {
 	}
 	for _, alarm := range c.Alarms {
 		fmt.Fprintf(w, "\nALARM %s (%s): %s\n  What to do: %s\n", plain(alarm.Code), plain(cmp.Or(alarm.Node, "cluster")), plain(alarm.Detail), plain(alarm.Action))
+	}
+}
+
+func printSlow(w io.Writer, voters []operator.Node) {
+	heading := "\nSlow commands in the last ten seconds, at p99:\n"
+	for _, voter := range voters {
+		if s := voter.Slow; s != nil {
+			fmt.Fprintf(w, "%s  %s takes %.0f ms. Its largest stage is %s, with %.0f ms, and a wait for a processor takes %.0f ms.\n",
+				heading, plain(voter.Name), s.P99MS, plain(s.Stage), s.StageP99MS, s.ProcessorP99MS)
+			heading = ""
+		}
 	}
 }
 

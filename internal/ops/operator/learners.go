@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -49,6 +50,23 @@ func (c *Cluster) checkLearners() {
 				"Nothing false was stored. Check its host, and revoke its credential if that was broken into. A lone accuser may be the liar.")
 		}
 	}
+}
+
+// narrowTo leaves out the learners that are not named, if any node is.
+func (c *Cluster) narrowTo(names []string) error {
+	for _, name := range names {
+		if !slices.ContainsFunc(slices.Concat(c.Voters, c.Unseated, c.Notaries, c.Learners), func(n Node) bool { return n.Name == name }) {
+			return fmt.Errorf("no node called %q answers or is known to the voters", name)
+		}
+	}
+	left := map[string]bool{}
+	for _, learner := range c.Learners {
+		left[learner.Name] = len(names) > 0 && !slices.Contains(names, learner.Name)
+	}
+	c.Learners = slices.DeleteFunc(c.Learners, func(n Node) bool { return left[n.Name] })
+	c.Alarms = slices.DeleteFunc(c.Alarms, func(a Alarm) bool { return left[a.Node] })
+	c.LackTrust = slices.DeleteFunc(c.LackTrust, func(name string) bool { return left[name] })
+	return nil
 }
 
 // reportTrip allows for a report's time on the wire, which its age leaves out.

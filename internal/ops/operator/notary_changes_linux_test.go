@@ -113,6 +113,31 @@ func TestReplacedNotariesThatAreRevokedVouchForNoOldCopy(t *testing.T) {
 	}
 }
 
+// They cannot know that they were replaced, so it is the third notary that remembers the resume.
+func TestReplacedNotariesThatNeverHearOfItBeginNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old := c.Notaries[:2]
+	each(slices.Concat(old, c.Voters), (*testcluster.Node).Kill)
+	var copies []func()
+	each(c.Voters, func(n *testcluster.Node) { copies = append(copies, testcluster.RawCopy(t, n.Dir)); reboot(t, n) })
+	each(c.Voters, start)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	mustSave(t, c, "pay Alice")
+
+	each(c.Voters, (*testcluster.Node).Kill)
+	for i, n := range c.Voters {
+		copies[i]()
+		reboot(t, n)
+	}
+	c.Notaries[2].Kill()
+	each(votersAndNotaries(c), start)
+	mustStayStopped(t, c)
+	if detail := c.Voters[2].AwaitOwnAlarm("voter_unproven").GetDetail(); !strings.Contains(detail, "already resumed") {
+		t.Errorf("the third voter says %q", detail)
+	}
+}
+
 func TestAResumeThatWasInterruptedAfterOneNewNotaryIsRunAgain(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/hostport"
 	"tally/internal/node/config"
 	"tally/verify"
 )
@@ -164,7 +165,7 @@ func (o *Operator) appoint(ctx context.Context, voter Node, request *tallyv1.App
 
 // LacksNotaries reports whether a voter that is not on a loopback address has no notary.
 func (u Upgrade) LacksNotaries() bool {
-	return slices.ContainsFunc(u.cluster.Voters, func(n Node) bool { return n.notary() == nil && !config.IsLoopback(n.Address) })
+	return slices.ContainsFunc(u.cluster.Voters, func(n Node) bool { return n.notary() == nil && !hostport.IsLoopback(n.Address) })
 }
 
 // CheckNotaries refuses notaries, given by seat, unless there are none, or each runs and every voter would have one.
@@ -208,10 +209,9 @@ func (o *Operator) InstallNotaries(ctx context.Context, notaries map[string]stri
 }
 
 // notarizeCandidate fails, for now, until a candidate has a key under a notary, if the cluster has notaries.
-func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement) error {
-	v, err := o.lookAt(ctx, r)
-	if err != nil || v.done() || r.Notary == "" && len(v.cluster.Notaries) == 0 {
-		return err
+func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement, v swapView) error {
+	if v.done() || r.Notary == "" && len(v.cluster.Notaries) == 0 {
+		return nil
 	}
 	candidate := Node{Name: v.candidate.GetName(), Address: r.Address, Seat: r.Seat, Status: v.candidate}
 	link := candidate.notary()

@@ -20,6 +20,8 @@ type Replacement struct {
 	Patience time.Duration
 	// Progress, if set, hears how far the candidate has copied the log, and then how far the outgoing voter has compared its own.
 	Progress func(verified, target uint64)
+	// Seated, if set, hears that the newcomer votes. What follows concerns only the outgoing voter's disk, and takes longer the longer the log is.
+	Seated func(Replaced)
 
 	stateHash uint64 // the index of the newest that a voter had matched when the replacement began
 }
@@ -37,8 +39,28 @@ type Replaced struct {
 	KeepWhy  string `json:"keep_why,omitempty"`
 }
 
-// closeEnough is how far a candidate's log time may trail the voters' when it takes the seat.
-const closeEnough = 500 * time.Millisecond
+// By how much a candidate's log time trails the voters'.
+const (
+	// closeEnough is the most with which it takes the seat. It keeps what its peers send until it has reached the swap.
+	closeEnough = 500 * time.Millisecond
+	// level is no more than its distance from them explains.
+	level = 50 * time.Millisecond
+)
+
+// approach decides when a candidate that is close enough is seated. Its region has no voter while it is behind,
+// so the swap waits for as long as it gains. One on a poor link may never be level.
+type approach struct {
+	least time.Duration
+	at    time.Time // when it last gained
+}
+
+func (a *approach) over(lag time.Duration, now time.Time) bool {
+	const stalled = 200 * time.Millisecond
+	if a.at.IsZero() || lag < a.least-a.least/16 {
+		a.least, a.at = lag, now
+	}
+	return lag <= level || now.Sub(a.at) >= stalled
+}
 
 // Replace lets the candidate catch up, swaps it in, and waits until it votes and both staying voters hold
 // the change. From then on the outgoing voter's disk is not needed, but for KeepDisk. After any failure it is safe to run again.
@@ -60,17 +82,7 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	}
 	dead := view.holder.State == Unreachable && !view.done()
 	if !view.done() {
-		for _, voter := range view.cluster.Voters {
-			r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
-		}
-		if err := o.catchUp(ctx, r, view); err != nil {
-			return Replaced{}, err
-		}
-		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.notarizeCandidate(ctx, r) }); err != nil {
-			return Replaced{}, fmt.Errorf("the seat has not changed hands: %w", err)
-		}
-		outgoing, syncs := view.holder.Name, syncWatch{}
-		if err := within(ctx, r.Patience, func(ctx context.Context) error { return o.swap(ctx, r, outgoing, syncs) }); err != nil {
+		if err := o.seat(ctx, r, view); err != nil {
 			return Replaced{}, err
 		}
 	}
@@ -89,7 +101,9 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	})
 	var done Replaced
 	if err == nil {
-		done = view.result()
+		if done = view.result(); r.Seated != nil {
+			r.Seated(done)
+		}
 		done.KeepWhy, err = o.releaseOutgoing(ctx, r, view, dead)
 	}
 	if err != nil {
@@ -97,6 +111,48 @@ func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error)
 	}
 	done.KeepDisk = done.KeepWhy != ""
 	return done, nil
+}
+
+// seat takes the candidate through each step up to the swap.
+func (o *Operator) seat(ctx context.Context, r Replacement, first swapView) error {
+	for _, voter := range first.cluster.Voters {
+		r.stateHash = max(r.stateHash, voter.Status.GetState().GetStateHashIndex())
+	}
+	l := &looker{o: o, r: r, view: first, fresh: true}
+	if err := l.catchUp(ctx); err != nil {
+		return err
+	}
+	s := swapper{o: o, outgoing: first.holder.Name, syncs: syncWatch{}}
+	// The staying voters check their links, or open them, while the candidate gets its notary.
+	s.linked = o.prepareSwap(ctx, l.view.staying, l.view.request(s.outgoing))
+	if err := within(ctx, r.Patience, l.step(o.notarizeCandidate)); err != nil {
+		return fmt.Errorf("the seat has not changed hands: %w", err)
+	}
+	// It takes two looks to see a sync, and the second need not wait for a pause.
+	l.fresh = s.syncs.check(l.view.staying...) == nil
+	return within(ctx, r.Patience, l.step(s.swap))
+}
+
+// looker gives each attempt at a step a view. A look takes a round trip to the farthest voter, so the one that ends a step also begins the next.
+type looker struct {
+	o     *Operator
+	r     Replacement
+	view  swapView
+	fresh bool
+}
+
+// step needs an attempt that changes nothing when it succeeds, unless it is the last.
+func (l *looker) step(attempt func(context.Context, Replacement, swapView) error) func(context.Context) error {
+	return func(ctx context.Context) (err error) {
+		if !l.fresh {
+			if l.view, err = l.o.lookAt(ctx, l.r); err != nil {
+				return err
+			}
+		}
+		err = attempt(ctx, l.r, l.view)
+		l.fresh = err == nil
+		return err
+	}
 }
 
 func within(ctx context.Context, patience time.Duration, step func(context.Context) error) error {
@@ -174,22 +230,21 @@ func (v swapView) checkCandidate() error {
 }
 
 // catchUp waits until the candidate is close behind the voters.
-func (o *Operator) catchUp(ctx context.Context, r Replacement, v swapView) error {
+func (l *looker) catchUp(ctx context.Context) error {
 	var done headway
-	done.note(v.candidate)
 	moved := time.Now()
-	return Await(ctx, func() error {
-		next, err := o.lookAt(ctx, r)
-		if err == nil {
-			if r.Progress != nil {
-				r.Progress(next.candidate.GetVerifiedIndex(), next.cluster.VerifiedIndex)
-			}
-			if done.note(next.candidate) {
-				moved = time.Now()
-			}
-			err = next.caughtUp(r.stateHash)
+	check := l.step(func(_ context.Context, r Replacement, v swapView) error {
+		if r.Progress != nil {
+			r.Progress(v.candidate.GetVerifiedIndex(), v.cluster.VerifiedIndex)
 		}
-		if err != nil && time.Since(moved) > r.Patience {
+		if done.note(v.candidate) {
+			moved = time.Now()
+		}
+		return v.caughtUp(r.stateHash)
+	})
+	return Await(ctx, func() error {
+		err := check(ctx)
+		if err != nil && time.Since(moved) > l.r.Patience {
 			return finalError{fmt.Errorf("nothing was changed: %w", err)}
 		}
 		return err
@@ -224,11 +279,7 @@ func (v swapView) caughtUp(stateHash uint64) error {
 			return finalError{fmt.Errorf("nothing was changed, since the state of %s is not the voters': %s. %s", v.candidate.GetName(), alarm.GetDetail(), alarm.GetAction())}
 		}
 	}
-	newest := int64(0)
-	for _, voter := range v.cluster.Voters {
-		newest = max(newest, voter.Status.GetLogTimeMs())
-	}
-	if newest-v.candidate.GetLogTimeMs() > closeEnough.Milliseconds() || len(v.candidate.GetVoter().GetKey()) == 0 {
+	if v.lag() > closeEnough || len(v.candidate.GetVoter().GetKey()) == 0 {
 		return fmt.Errorf("%w: %s has verified %d of %d entries and is not catching up; read its log",
 			ErrUnreachable, v.candidate.GetName(), v.candidate.GetVerifiedIndex(), v.cluster.VerifiedIndex)
 	}
@@ -237,6 +288,14 @@ func (v swapView) caughtUp(stateHash uint64) error {
 		return fmt.Errorf("%w: %s has yet to compare its state with the voters' hash at index %d; read its log", ErrUnreachable, v.candidate.GetName(), stateHash)
 	}
 	return nil
+}
+
+func (v swapView) lag() time.Duration {
+	newest := int64(0)
+	for _, voter := range v.cluster.Voters {
+		newest = max(newest, voter.Status.GetLogTimeMs())
+	}
+	return time.UnixMilli(newest).Sub(time.UnixMilli(v.candidate.GetLogTimeMs()))
 }
 
 func (v swapView) checkStaying() error {
@@ -249,47 +308,66 @@ func (v swapView) checkStaying() error {
 	return nil
 }
 
+// swapper is what the attempts at one swap share.
+type swapper struct {
+	o        *Operator
+	outgoing string
+	syncs    syncWatch
+	approach approach
+	linked   func() // waits for the staying voters' links to the candidate
+}
+
 // swap makes one attempt. A request whose answer was lost shows as done at the next look.
-func (o *Operator) swap(ctx context.Context, r Replacement, outgoing string, syncs syncWatch) error {
-	v, err := o.lookAt(ctx, r)
+func (s *swapper) swap(ctx context.Context, r Replacement, v swapView) error {
 	switch {
-	case err != nil || v.done():
-		return err
-	case v.holder.Name != outgoing:
-		return finalError{fmt.Errorf("seat %s went from %s to %s meanwhile; nothing was changed", r.Seat, outgoing, v.holder.Name)}
+	case v.done():
+		return nil
+	case v.holder.Name != s.outgoing:
+		return finalError{fmt.Errorf("seat %s went from %s to %s meanwhile; nothing was changed", r.Seat, s.outgoing, v.holder.Name)}
 	}
 	if err := v.checkStaying(); err != nil {
+		s.linked = nil // That voter may have missed the request.
 		return err
 	}
-	if err := syncs.check(v.staying...); err != nil {
+	if err := s.syncs.check(v.staying...); err != nil {
 		return fmt.Errorf("%w: refused, since the swap could lose the quorum: %w", ErrUnreachable, err)
 	}
 	if err := v.caughtUp(r.stateHash); err != nil {
 		return err
 	}
-	request := &tallyv1.SwapRequest{
-		Seat: r.Seat, Outgoing: outgoing, Identity: v.candidate.GetName(), Address: v.candidate.GetAddress(), Key: v.candidate.GetVoter().GetKey(),
+	if !s.approach.over(v.lag(), time.Now()) {
+		return fmt.Errorf("%w: %s is %v behind, and still gains", ErrUnreachable, v.candidate.GetName(), v.lag())
 	}
-	o.prepareSwap(ctx, v.staying, request)
-	address := v.staying[0].Address
-	_, err = service(o.http, address).Swap(ctx, request)
-	if err != nil {
+	request := v.request(s.outgoing)
+	if s.linked == nil {
+		s.linked = s.o.prepareSwap(ctx, v.staying, request)
+	}
+	s.linked()
+	// The leader proposes it at once, and another voter would first have to tell that one.
+	address := v.staying[max(0, slices.IndexFunc(v.staying, func(n Node) bool { return n.Seat == v.cluster.Leader }))].Address
+	if _, err := service(s.o.http, address).Swap(ctx, request); err != nil {
 		return unlessSilent(explain(address, err))
 	}
 	return nil
 }
 
+func (v swapView) request(outgoing string) *tallyv1.SwapRequest {
+	return &tallyv1.SwapRequest{
+		Seat: v.holder.Seat, Outgoing: outgoing, Identity: v.candidate.GetName(), Address: v.candidate.GetAddress(), Key: v.candidate.GetVoter().GetKey(),
+	}
+}
+
 // prepareSwap only makes the swap smoother, so a voter that fails it, or is too old to know it, stops nothing.
-func (o *Operator) prepareSwap(ctx context.Context, staying []Node, swap *tallyv1.SwapRequest) {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
-	defer cancel()
+func (o *Operator) prepareSwap(ctx context.Context, staying []Node, swap *tallyv1.SwapRequest) (wait func()) {
 	var asking sync.WaitGroup
 	for _, voter := range staying {
 		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+			defer cancel()
 			_, _ = service(o.http, voter.Address).PrepareSwap(ctx, &tallyv1.PrepareSwapRequest{Swap: swap})
 		})
 	}
-	asking.Wait()
+	return asking.Wait
 }
 
 func (v swapView) settled() error {

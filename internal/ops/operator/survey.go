@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/transport"
+	"tally/internal/references"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -60,7 +61,8 @@ type Node struct {
 	Behind        uint64             `json:"behind_entries"`
 	StalenessMS   int64              `json:"staleness_ms"`
 	RoundTripsMS  map[string]float64 `json:"round_trips_ms,omitempty"` // by seat, for links that are up
-	Parent        string             `json:"parent,omitempty"`         // the name of the node that feeds it its home stripe
+	Slow          *Slow              `json:"slow,omitempty"`
+	Parent        string             `json:"parent,omitempty"` // the name of the node that feeds it its home stripe
 	Children      int                `json:"children"`
 	Thin          bool               `json:"thin,omitempty"`
 	Sealing       bool               `json:"sealing,omitempty"`  // this voter seals the learners' blocks
@@ -71,6 +73,17 @@ type Node struct {
 	Status *tallyv1.NodeStatus `json:"-"` // nil if unreachable
 
 	refuses bool // it runs, and has refused this machine's credential
+}
+
+// promisedMS is the p99 from which a voter's commands count as [Slow].
+const promisedMS = 50
+
+// Slow describes a voter's commands of the last ten seconds, if their p99 is over the promised one.
+type Slow struct {
+	P99MS          float64 `json:"p99_ms"`
+	Stage          string  `json:"largest_stage"`
+	StageP99MS     float64 `json:"largest_stage_p99_ms"`
+	ProcessorP99MS float64 `json:"processor_p99_ms"`
 }
 
 // Alarm is a node's alarm, or one that only shows from outside.
@@ -87,7 +100,7 @@ func (o *Operator) Survey(ctx context.Context) (Cluster, error) {
 }
 
 // SurveyVoters is Survey without the walk. It also starts from any addresses given.
-// The learners only lead it to the voters, so it does not wait long for them once it has found those at work.
+// The learners only lead it to the voters, so it asks none if it finds those at work.
 func (o *Operator) SurveyVoters(ctx context.Context, also ...string) (Cluster, error) {
 	return o.describe(o.crawl(ctx, slices.Concat(o.voters, also), voterAddresses, o.learners...))
 }
@@ -221,6 +234,9 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 	}
 	if voter := s.GetVoter(); voter != nil {
 		node.State = strings.ToLower(strings.TrimPrefix(voter.GetState().String(), "VOTER_STATE_"))
+		if r := voter.GetRecent(); r.GetP99Ms() > promisedMS {
+			node.Slow = &Slow{r.GetP99Ms(), r.GetLargestStage(), r.GetLargestStageP99Ms(), r.GetProcessorP99Ms()}
+		}
 		node.RoundTripsMS = map[string]float64{}
 		for _, link := range voter.GetLinks() {
 			if link.GetUp() {
@@ -232,14 +248,17 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 }
 
 // AwaitSettled waits until all three voters vote and sync, every learner that is expected or found serves, and all of
-// them have the same revocations and CAs.
-func (o *Operator) AwaitSettled(ctx context.Context) error {
+// them have the same revocations and CAs. If it is given the names of some nodes, it waits for no other learner.
+func (o *Operator) AwaitSettled(ctx context.Context, only ...string) error {
 	began, syncs, heard := time.Now(), syncWatch{}, answerers{}
 	return Await(ctx, func() error {
 		waited := time.Since(began)
 		c, err := o.Survey(ctx)
 		if err != nil {
 			return unlessSilent(err)
+		}
+		if err := c.narrowTo(only); err != nil {
+			return err
 		}
 		signing, answering := syncs.check(c.Voters...), heard.check(c.Learners)
 		for _, node := range slices.Concat(c.Voters, c.Notaries, c.Learners) {
@@ -248,7 +267,7 @@ func (o *Operator) AwaitSettled(ctx context.Context) error {
 			}
 		}
 		for _, a := range c.Alarms {
-			if a.Code == store.AlarmStuck {
+			if a.Code == store.AlarmStuck || a.Code == references.AlarmMissing {
 				return fmt.Errorf("%s: %s", a.Node, a.Detail)
 			}
 		}

@@ -105,7 +105,7 @@ func (got *Fetched) fill(l *link, request Request) error {
 		if err != nil {
 			return err
 		}
-		if err := m.checkPart(part, data); err != nil {
+		if err := m.checkPart(part, data, machine.PartDigest); err != nil {
 			return err
 		}
 		if err := got.Draft.writePart(m, part, data); err != nil {

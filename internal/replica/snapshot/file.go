@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tally/internal/base/wire"
+	"tally/internal/state"
 	"tally/internal/storage/disk"
 	"tally/machine"
 	"tally/verify"
@@ -26,46 +27,68 @@ const (
 // Lost tells a snapshot that is damaged or gone from a passing problem, such as too many open files.
 func Lost(err error) bool { return errors.Is(err, ErrDamaged) || disk.IsLost(err) }
 
-// File is an open snapshot. It stays readable after it has been removed from its folder.
+// File is an open snapshot, with any deltas after it. It stays readable after it has been removed from its folder.
 type File struct {
-	Manifest Manifest
-	file     disk.File
+	Manifest  Manifest
+	file      disk.File
+	baseBytes int64 // of the machine, in that file
+	deltas    []*delta
 }
 
-func appendTrailer(m Manifest) ([]byte, error) {
-	text, err := json.Marshal(m)
+func appendFooter(text []byte) []byte {
 	w, sum := wire.Writer(text), sha256.Sum256(text)
 	w.U8(fileVersion)
 	w.U32(uint32(len(text)))
 	w.Raw(sum[:])
-	return w, err
+	return w
 }
 
-func readTrailer(file io.ReaderAt, size int64) (m Manifest, err error) {
+// readFooted returns what a file's footer covers, and where that starts.
+func readFooted(file io.ReaderAt, size int64) (text []byte, start int64, _ error) {
 	if size < footerSize {
-		return m, fmt.Errorf("%w: the file is cut short", ErrDamaged)
+		return nil, 0, fmt.Errorf("%w: the file is cut short", ErrDamaged)
 	}
 	footer := make([]byte, footerSize)
 	if _, err := file.ReadAt(footer, size-footerSize); err != nil {
-		return m, err
+		return nil, 0, err
 	}
 	r := wire.NewReader(footer)
 	r.Version("the snapshot", fileVersion)
 	length := int64(r.U32())
 	var sum verify.Hash
 	r.Fill(sum[:])
-	start := size - footerSize - length
+	start = size - footerSize - length
 	if r.Done() != nil || length > maxManifest || start < 0 {
-		return m, errors.Join(fmt.Errorf("%w: its footer is unreadable", ErrDamaged), r.Err())
+		return nil, 0, errors.Join(fmt.Errorf("%w: its footer is unreadable", ErrDamaged), r.Err())
 	}
-	text := make([]byte, length)
+	text = make([]byte, length)
 	if _, err := file.ReadAt(text, start); err != nil {
-		return m, err
+		return nil, 0, err
 	}
-	if sha256.Sum256(text) != sum || json.Unmarshal(text, &m) != nil || m.Bytes != start {
-		return Manifest{}, fmt.Errorf("%w: its manifest is unreadable", ErrDamaged)
+	if sha256.Sum256(text) != sum {
+		return nil, 0, errManifest
+	}
+	return text, start, nil
+}
+
+var errManifest = fmt.Errorf("%w: its manifest is unreadable", ErrDamaged)
+
+func parseManifest(text []byte) (m Manifest, err error) {
+	if json.Unmarshal(text, &m) != nil {
+		return Manifest{}, errManifest
 	}
 	_, err = m.State()
+	return m, err
+}
+
+func readTrailer(file io.ReaderAt, size int64) (m Manifest, _ error) {
+	text, start, err := readFooted(file, size)
+	if err != nil {
+		return m, err
+	}
+	if m, err = parseManifest(text); m.Bytes != start {
+		return Manifest{}, errManifest
+	}
 	return m, err
 }
 
@@ -83,19 +106,30 @@ func OpenFile(fsys disk.FS, name string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", name, err), file.Close())
 	}
+	f.baseBytes = f.Manifest.Bytes
 	return f, nil
 }
 
 // Close releases the file.
-func (f *File) Close() error { return f.file.Close() }
+func (f *File) Close() error {
+	err := f.file.Close()
+	for _, d := range f.deltas {
+		err = errors.Join(err, d.file.Close())
+	}
+	return err
+}
 
 // readPart reads and checks one part into buf, which has room for a whole one.
 func readPart(file io.ReaderAt, m Manifest, part int, buf []byte) ([]byte, error) {
+	return readPartBy(file, m, part, buf, machine.PartDigest)
+}
+
+func readPartBy(file io.ReaderAt, m Manifest, part int, buf []byte, digest func([]byte) machine.Digest) ([]byte, error) {
 	offset, length := m.span(part)
 	if n, err := file.ReadAt(buf[:length], offset); n < length {
 		return nil, fmt.Errorf("read part %d of the snapshot at index %d: %w", part, m.Size, err)
 	}
-	return buf[:length], m.checkPart(part, buf[:length])
+	return buf[:length], m.checkPart(part, buf[:length], digest)
 }
 
 // partsAhead is how many parts are read and checked side by side, ahead of the one being written.
@@ -111,7 +145,9 @@ func (f *File) WriteTo(w io.Writer) (total int64, err error) {
 	count := len(f.Manifest.Parts)
 	start := func(part int) {
 		if a := &ahead[part%partsAhead]; part < count {
-			a.done.Go(func() { a.data, a.err = readPart(f.file, f.Manifest, part, slices.Grow(a.data[:0], machine.PartSize)) })
+			a.done.Go(func() {
+				a.data, a.err = readPart(f.Array(state.MachineArray), f.Manifest, part, slices.Grow(a.data[:0], machine.PartSize))
+			})
 		}
 	}
 	for part := range partsAhead {
@@ -132,24 +168,4 @@ func (f *File) WriteTo(w io.Writer) (total int64, err error) {
 		start(part + partsAhead)
 	}
 	return total, nil
-}
-
-// Restore loads the snapshot into a new machine, which must be dropped if this fails.
-func (f *File) Restore(m machine.Machine) error {
-	r, w := io.Pipe()
-	read := make(chan error, 1)
-	go func() {
-		_, err := f.WriteTo(w)
-		w.CloseWithError(err)
-		read <- err
-	}()
-	err := m.Restore(r)
-	if err == nil {
-		_, err = io.Copy(io.Discard, r) // A decoder may stop short of the end.
-	}
-	r.CloseWithError(err)
-	if readErr := <-read; readErr != nil {
-		return readErr
-	}
-	return err
 }

@@ -3,8 +3,10 @@ package snapshot
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math"
 	"os"
@@ -28,6 +30,8 @@ const (
 	CoveredSuffix = ".covered"
 	damagedName   = "damaged"
 	takingName    = "taking" + disk.TempSuffix
+	deltaName     = "delta" + disk.TempSuffix
+	treesName     = "trees" + disk.TempSuffix
 	fetchingName  = "fetching" + disk.TempSuffix
 )
 
@@ -43,7 +47,7 @@ func OpenFolder(fsys disk.FS, dataDir string) (*Folder, error) {
 	if err := fsys.MkdirAll(f.dir); err != nil {
 		return nil, err
 	}
-	return f, errors.Join(f.remove(takingName), f.dropSpools())
+	return f, errors.Join(f.remove(takingName), f.remove(deltaName), f.remove(treesName), f.dropSpools())
 }
 
 func indexedName(size uint64, suffix string) string { return fmt.Sprintf("%020d%s", size, suffix) }
@@ -147,11 +151,11 @@ const diskShare = 4
 
 // Take writes a machine's snapshot at no more than the given bytes a second, and more slowly if the disk is slow or
 // busy, so that the log's syncs never queue behind much of it. It checks each part against the manifest on the way.
-func (f *Folder) Take(ctx context.Context, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
+func (f *Folder) Take(ctx context.Context, m Manifest, s io.ReaderAt, bytesPerSecond int64) (*Draft, error) {
 	return f.take(ctx, takingName, m, s, bytesPerSecond)
 }
 
-func (f *Folder) take(ctx context.Context, name string, m Manifest, s machine.Snapshot, bytesPerSecond int64) (*Draft, error) {
+func (f *Folder) take(ctx context.Context, name string, m Manifest, s io.ReaderAt, bytesPerSecond int64) (*Draft, error) {
 	d, err := f.draft(name)
 	if err != nil {
 		return nil, err
@@ -202,27 +206,33 @@ func (d *Draft) write(offset int64, data []byte) error {
 // Commit makes the draft a snapshot, given its manifest with the witnesses.
 // A crash leaves the whole snapshot or none, and a failure leaves nothing.
 func (d *Draft) Commit(m Manifest) error {
-	fsys, dir := d.folder.fs, d.folder.dir
-	trailer, err := appendTrailer(m)
-	if err == nil {
-		_, err = d.file.WriteAt(trailer, m.Bytes)
+	text, err := json.Marshal(m)
+	if err != nil {
+		return errors.Join(err, d.Discard())
 	}
+	if err := d.commitAs(fileName(m.Size), m.Bytes, text); err != nil {
+		return err
+	}
+	return d.folder.remove(damagedName)
+}
+
+// commitAs ends the file with a trailer at an offset, and gives it its name.
+func (d *Draft) commitAs(name string, offset int64, trailer []byte) error {
+	fsys, dir, trailer := d.folder.fs, d.folder.dir, appendFooter(trailer)
+	_, err := d.file.WriteAt(trailer, offset)
 	if err == nil {
-		err = d.file.Truncate(m.Bytes + int64(len(trailer)))
+		err = d.file.Truncate(offset + int64(len(trailer)))
 	}
 	if err == nil {
 		err = d.file.Sync()
 	}
 	if err == nil {
-		err = fsys.Rename(filepath.Join(dir, d.name), filepath.Join(dir, fileName(m.Size)))
+		err = fsys.Rename(filepath.Join(dir, d.name), filepath.Join(dir, name))
 	}
 	if err != nil {
 		return errors.Join(err, d.Discard())
 	}
-	if err := errors.Join(d.file.Close(), fsys.SyncDir(dir)); err != nil {
-		return err
-	}
-	return d.folder.remove(damagedName)
+	return errors.Join(d.file.Close(), fsys.SyncDir(dir))
 }
 
 // Discard deletes the draft.

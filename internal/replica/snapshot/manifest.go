@@ -124,8 +124,8 @@ func (m Manifest) span(part int) (offset int64, length int) {
 	return offset, int(min(machine.PartSize, m.Bytes-offset))
 }
 
-func (m Manifest) checkPart(part int, data []byte) error {
-	if _, length := m.span(part); len(data) != length || machine.PartDigest(data) != m.Parts[part] {
+func (m Manifest) checkPart(part int, data []byte, digest func([]byte) machine.Digest) error {
+	if _, length := m.span(part); len(data) != length || digest(data) != m.Parts[part] {
 		return fmt.Errorf("%w: part %d of the one at index %d", ErrDamaged, part, m.Size)
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
+	"tally/internal/state"
 	"tally/internal/storage/roots"
 	"tally/internal/storage/scraps"
 	"tally/internal/storage/store"
@@ -98,7 +99,7 @@ func (s *Server) sendSnapshot(l *link) error {
 	buf := make([]byte, machine.PartSize)
 	for _, part := range parts {
 		var data []byte
-		data, damage = readPart(file.file, file.Manifest, part, buf)
+		data, damage = readPart(file.Array(state.MachineArray), file.Manifest, part, buf)
 		if damage != nil {
 			return l.refuse(damage)
 		}

@@ -57,6 +57,8 @@ type File interface {
 	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
 	// A length of zero means to the end of the file.
 	Evict(offset, length int64)
+	// Allocate takes the room for a range now, if the file system can. It changes neither the size nor any byte.
+	Allocate(offset, length int64)
 	// Punch frees the room of a range, which then reads as zeros, if the file system can.
 	Punch(offset, length int64)
 }
@@ -76,6 +78,7 @@ type Space struct {
 	Free, Total             uint64 // in bytes
 	FreeInodes, TotalInodes uint64 // both zero if their number has no limit
 	CopyOnWrite             bool   // writing over a file takes room
+	InMemory                bool   // a sync costs nothing
 }
 
 // IsFull reports whether err means that the disk or a quota is full.

@@ -82,6 +82,7 @@ type memFile struct {
 	name     string
 	node     *inode
 	writable bool
+	uncached bool
 	closed   bool
 }
 
@@ -102,7 +103,22 @@ func (f *memFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.usable("read"); err != nil {
 		return 0, err
 	}
-	return bytes.NewReader(f.node.cache).ReadAt(p, offset)
+	n, err := bytes.NewReader(f.node.cache).ReadAt(p, offset)
+	if f.uncached {
+		f.node.readClean(p[:n], int(offset))
+	}
+	return n, err
+}
+
+// readClean overwrites p with what the disk holds from an offset on, but for the dirty sectors.
+func (n *inode) readClean(p []byte, offset int) {
+	for at := offset; at < min(offset+len(p), len(n.disk)); {
+		next := at - at%SectorSize + SectorSize
+		if !n.dirty[at/SectorSize] {
+			copy(p[at-offset:], n.disk[at:min(next, len(n.disk))])
+		}
+		at = next
+	}
 }
 
 func (f *memFile) WriteAt(p []byte, offset int64) (int, error) {
@@ -166,6 +182,8 @@ func (f *memFile) Linked() error {
 	}
 	return nil
 }
+
+func (*memFile) Allocate(_, _ int64) {}
 
 func (*memFile) WriteOut(_, _ int64) {}
 

@@ -31,9 +31,11 @@ func WithDescriptor[T any](call func() (T, error)) (T, error) {
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flag int) (File, error) {
-	f, err := WithDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag, 0o600) })
+	f, err := WithDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag&^uncached, 0o600) })
 	if err != nil {
 		return nil, err
+	} else if flag&uncached != 0 {
+		return osFile{f}.uncached(), nil
 	}
 	return osFile{f}, nil
 }
@@ -92,21 +94,9 @@ func (OS) SyncDir(dir string) error {
 
 type osFile struct{ *os.File }
 
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
-
 func (f osFile) Linked() error {
-	own, err := f.Stat()
-	if err != nil {
-		return err
-	}
-	named, err := os.Stat(f.Name())
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !os.SameFile(own, named) {
+	same, err := f.hasItsName()
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || err == nil && !same {
 		return &fs.PathError{Op: "check", Path: f.Name(), Err: ErrReplaced}
 	}
 	return err

@@ -18,6 +18,30 @@ func (f osFile) Sync() error {
 	return f.control("sync", unix.Fdatasync)
 }
 
+// statFields leaves out the times. Once anybody has read those, Linux 6.13 and later stamp the file's next write exactly, and not by the clock's tick.
+// Every write then changes the inode, and on some file systems every sync waits for the disk once more. See journal/run-to-completion.md.
+const statFields = unix.STATX_INO | unix.STATX_SIZE
+
+func (f osFile) stat() (stat unix.Statx_t, _ error) {
+	err := f.control("stat", func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, statFields, &stat) })
+	return stat, err
+}
+
+func (f osFile) Size() (int64, error) {
+	stat, err := f.stat()
+	return int64(stat.Size), err
+}
+
+func (f osFile) hasItsName() (bool, error) {
+	own, err := f.stat()
+	if err != nil {
+		return false, err
+	}
+	var named unix.Statx_t
+	err = f.control("stat", func(int) error { return unix.Statx(unix.AT_FDCWD, f.Name(), 0, statFields, &named) })
+	return own.Ino == named.Ino && own.Dev_major == named.Dev_major && own.Dev_minor == named.Dev_minor, err
+}
+
 // WriteOut waits until a range has gone to the disk. Only a Sync makes it durable, and none does after an error here.
 func WriteOut(f *os.File, offset, length int64) error {
 	return osFile{f}.control("write out", func(fd int) error {
@@ -29,6 +53,10 @@ func (f osFile) WriteOut(offset, length int64) { _ = WriteOut(f.File, offset, le
 
 func (f osFile) Evict(offset, length int64) {
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
+}
+
+func (f osFile) Allocate(offset, length int64) {
+	_ = f.control("allocate", func(fd int) error { return unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, offset, length) })
 }
 
 func (f osFile) Punch(offset, length int64) {

@@ -12,9 +12,30 @@ const errCorrupted = syscall.EIO
 // WriteOut leaves the work to a later Sync.
 func WriteOut(*os.File, int64, int64) error { return nil }
 
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) hasItsName() (bool, error) {
+	own, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	named, err := os.Stat(f.Name())
+	return os.SameFile(own, named), err
+}
+
 func (osFile) WriteOut(_, _ int64) {}
 
 func (osFile) Evict(_, _ int64) {}
+
+func (f osFile) uncached() File { return evictingFile{f} }
+
+func (osFile) Allocate(_, _ int64) {}
 
 func (osFile) Punch(_, _ int64) {}
 

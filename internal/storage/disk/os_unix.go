@@ -45,9 +45,11 @@ func (OS) Space(dir string) (Space, error) {
 	}
 	return Space{
 		Free: stat.Bavail * blockSize(&stat), Total: stat.Blocks * blockSize(&stat),
-		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)),
+		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)), InMemory: uint32(stat.Type) == tmpfs,
 	}, nil
 }
+
+const tmpfs = 0x01021994
 
 // copiesOnWrite knows such file systems by the numbers that Linux gives them.
 func copiesOnWrite(kind uint32) bool {

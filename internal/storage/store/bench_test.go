@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,7 +40,7 @@ func (src source) append(s *Store, entries int, at []Position) error {
 		runs[0] = src.frontier.PushRun(runs[0])
 		b.ending.Certificate.Cluster, b.ending.Certificate.Root = s.cluster, src.frontier.Root()
 	}
-	return s.appendBlock(b, runs, at, func() [][]byte { return b.results })
+	return s.appendBlock(b, runs, at, func(Early) [][]byte { return b.results })
 }
 
 func benchOptions(b *testing.B) Options {
@@ -92,6 +93,33 @@ func BenchmarkSharedDisk(b *testing.B) {
 	slices.Sort(all)
 	for name, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p999-ms": 0.999} {
 		b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, name)
+	}
+}
+
+// BenchmarkVoter times one voter's journal on the disk that holds $TMPDIR. One iteration is a cut.
+func BenchmarkVoter(b *testing.B) {
+	for _, perCut := range []int{40, 600} {
+		b.Run(fmt.Sprint(perCut*1000, "/s"), func(b *testing.B) {
+			o := benchOptions(b)
+			o.Voter = true
+			s, payload := open(b, o), newSource(perCut).run.Bytes()
+			sum, start := checksum(payload), time.Now()
+			var stages, syncs []time.Duration
+			for cut := 1; b.Loop(); cut++ {
+				time.Sleep(time.Until(start.Add(time.Duration(cut) * time.Millisecond)))
+				began := time.Now()
+				s.Release(s.StageBorrowing(nil, payload, sum))
+				staged := time.Now()
+				logtest.Must(s.SyncRecords())
+				stages, syncs = append(stages, staged.Sub(began)), append(syncs, time.Since(staged))
+			}
+			// The first segments are never prepared.
+			stages, syncs = slices.Sorted(slices.Values(stages[b.N/2:])), slices.Sorted(slices.Values(syncs[b.N/2:]))
+			b.ReportMetric(float64(stages[len(stages)/2])/float64(perCut), "stage-ns/entry")
+			b.ReportMetric(float64(syncs[len(syncs)/2])/float64(perCut), "sync-ns/entry")
+			b.ReportMetric(syncs[len(syncs)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(syncs[len(syncs)*99/100].Seconds()*1000, "p99-ms")
+		})
 	}
 }
 

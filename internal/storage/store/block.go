@@ -3,17 +3,12 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"math"
-	"sync"
 
-	"tally/internal/base/wait"
 	"tally/internal/base/wire"
+	"tally/internal/hashing"
 	"tally/internal/storage/archive"
 	"tally/verify"
 )
-
-// maxUnwritten is how much Append buffers before it waits for the disk.
-const maxUnwritten = 16 << 20
 
 // blockRecord is a block in the log stream. Its entries lie earlier in the stream.
 type blockRecord struct {
@@ -75,6 +70,16 @@ func readExtent(r *wire.Reader) extent { return extent{Position(r.U64()), r.U32(
 
 func appendResults(w wire.Writer, results [][]byte) wire.Writer {
 	w.U32(uint32(len(results)))
+	return append(w, encodeResults(results)...)
+}
+
+// encodeResults leaves out their count.
+func encodeResults(results [][]byte) []byte {
+	size := 0
+	for _, result := range results {
+		size += 4 + len(result)
+	}
+	w := make(wire.Writer, 0, size)
 	for _, result := range results {
 		w = archive.AppendOutcome(w, result)
 	}
@@ -89,12 +94,11 @@ func readResults(r *wire.Reader) [][]byte {
 	return results
 }
 
-func (b blockRecord) encode() []byte {
-	size := 64 + verify.CertificateSize + len(b.ending.Order) + extentSize*len(b.runs)
-	for _, result := range b.results {
-		size += 4 + len(result)
-	}
-	w := make(wire.Writer, 0, size)
+func (b blockRecord) encode() []byte { return appendResults(b.encodeHead(), b.results) }
+
+// encodeHead is all that comes before the count of results.
+func (b blockRecord) encodeHead() wire.Writer {
+	w := make(wire.Writer, 0, 64+verify.CertificateSize+len(b.ending.Order)+extentSize*len(b.runs))
 	w.U64(uint64(b.previous))
 	w.U64(b.first)
 	w = b.ending.append(w)
@@ -106,7 +110,7 @@ func (b blockRecord) encode() []byte {
 	for _, run := range b.runs {
 		w = run.append(w)
 	}
-	return appendResults(w, b.results)
+	return w
 }
 
 // parseBlock decodes a block record. Its results share data's memory.
@@ -146,7 +150,7 @@ func (r *reader) runsOf(b blockRecord) ([]verify.Run, error) {
 		if err != nil {
 			return nil, err
 		}
-		if runs[i], err = verify.ParseRun(raw); err != nil {
+		if runs[i], err = hashing.ParseRun(raw); err != nil {
 			return nil, fmt.Errorf("the entries at byte %d are %w: %w", e.at, ErrDamaged, err)
 		}
 	}
@@ -166,121 +170,4 @@ func (r *reader) extent(e extent) ([]byte, error) {
 	}
 	data := make([]byte, e.length)
 	return data, r.read(data, e.at)
-}
-
-// Ready returns nil once Append would not wait. Call it before work that cannot be undone,
-// to get ErrFull in place of waiting for somebody to free space.
-func (s *Store) Ready() error {
-	if err := s.log.awaitRoom(maxUnwritten, true); err != nil {
-		return err
-	}
-	return s.checkReserve()
-}
-
-// Append adds the next block, with one result for each entry (nil for all empty).
-// If at is not nil, at[i] is where a journal record already holds the bytes of the
-// block's Runs[i], or 0. The block can be read at once, and is durable after the next
-// Sync, or about a second on a disk that keeps up. Append waits only while the disk is far behind, or full.
-func (s *Store) Append(v verify.Verified, at []Position, results [][]byte) error {
-	entries := v.Block().Len()
-	if results == nil {
-		results = make([][]byte, entries)
-	}
-	if uint64(len(results)) != entries {
-		return fmt.Errorf("a block of %d entries came with %d results", entries, len(results))
-	}
-	if err := s.log.awaitRoom(maxUnwritten, false); err != nil {
-		return err
-	}
-	return s.AppendApplying(v, at, func() [][]byte { return results })
-}
-
-// AppendApplying is Append with the results from apply, which must not call the store.
-// It writes and indexes a large block's entries while apply runs. It waits for no disk, so call Ready before each block.
-func (s *Store) AppendApplying(v verify.Verified, at []Position, apply func() [][]byte) error {
-	b := v.Block()
-	if at != nil && len(at) != len(b.Runs) {
-		return fmt.Errorf("a block of %d runs came with %d positions", len(b.Runs), len(at))
-	}
-	return s.appendBlock(blockRecord{first: b.First, ending: Ending{b.Certificate, b.Order}, handover: v.Handover()}, b.Runs, at, apply)
-}
-
-// overlapFrom is the number of entries from which a second goroutine saves more than waking it costs.
-const overlapFrom = 512
-
-func (s *Store) appendBlock(b blockRecord, runs []verify.Run, at []Position, apply func() [][]byte) error {
-	return s.changeWithin(math.MaxUint64, func(next *view) error {
-		if b.first != next.size {
-			return fmt.Errorf("%w: a block from index %d cannot follow %d stored entries", verify.ErrGap, b.first, next.size)
-		}
-		if b.ending.Certificate.Cluster == s.cluster && (next.last == nil || next.last.Certificate.Cluster != s.cluster) {
-			s.head.adopt(s.cluster)
-		}
-		x, entries := indexer{store: s, view: next}, verify.Block{Runs: runs}.Len()
-		var placing sync.WaitGroup
-		if place := func() { b.runs = s.place(&x, runs, at) }; entries >= overlapFrom {
-			placing.Go(place)
-		} else {
-			place()
-		}
-		b.previous, b.results = next.lastBlock, apply()
-		placing.Wait()
-		s.head.noteOutcomes(b.results)
-		data := b.encode()
-		stored, err := parseBlock(data) // So that the index points into data, not into the caller's memory.
-		if err != nil {
-			return err
-		}
-		s.journal.heard()
-		at := s.log.appendRecord(kindBlock, data).at
-		x.addBlock(at, stored)
-		if entries == 0 {
-			next.lastEmpty = at - headerSize
-		}
-		return nil
-	})
-}
-
-// place writes the runs that are not in the stream yet, adds them all to x, and returns the extents of the nonempty ones.
-func (s *Store) place(x *indexer, runs []verify.Run, at []Position) []extent {
-	extents := make([]extent, 0, len(runs))
-	for i, run := range runs {
-		var e extent
-		switch {
-		case run.Len() == 0:
-			continue
-		case at != nil && at[i] != 0:
-			e = extent{at[i], uint32(len(run.Bytes()))}
-		default:
-			e = s.log.appendRecord(kindEntries, run.Bytes())
-		}
-		x.addRun(run, e.at)
-		extents = append(extents, e)
-	}
-	return extents
-}
-
-// change lets edit append records and change a copy of the view, which readers then get.
-func (s *Store) change(edit func(next *view) error) error { return s.changeWithin(maxUnwritten, edit) }
-
-// changeWithin first waits until at most so many bytes are unwritten.
-func (s *Store) changeWithin(unwritten Position, edit func(next *view) error) error {
-	if err := s.log.awaitRoom(unwritten, false); err != nil {
-		return err
-	}
-	s.appending.Lock()
-	defer s.appending.Unlock()
-	next := *s.view.Load()
-	next.lastEmpty = 0
-	if err := edit(&next); err != nil {
-		return err
-	}
-	p := s.log.progress()
-	next.quiet.follow(next.lastEmpty, p.end, next.size, Position(s.swept.Load()))
-	s.view.Store(&next)
-	if p.end-p.written >= maxChunk {
-		wait.Nudge(s.urgent)
-	}
-	wait.Nudge(s.dirty)
-	return nil
 }

@@ -192,7 +192,7 @@ func (r *recovery) cross(in *reader, v *view, b *bridge) error {
 		x.add(b.slots[i], b.leaves[i])
 		v.lastBlock = max(v.lastBlock, b.slots[i].ends)
 	}
-	x.finish(0, func(int, *slot) {})
+	x.finish(0)
 	end, err := r.store.anchor(v, size)
 	if err != nil {
 		return err

@@ -125,9 +125,9 @@ func (h *head) adopt(cluster verify.ClusterID) {
 	h.label.cluster = cluster
 }
 
-// noteOutcomes raises the folder's version, from the next sync on, once the log is past the switch.
-func (h *head) noteOutcomes(outcomes [][]byte) {
-	if len(outcomes) == 0 || h.switched.Load() || !verify.ParseOutcome(outcomes[len(outcomes)-1]).Stamped {
+// noteOutcome raises the folder's version, from the next sync on, once the log is past the switch.
+func (h *head) noteOutcome(newest []byte) {
+	if h.switched.Load() || !verify.ParseOutcome(newest).Stamped {
 		return
 	}
 	h.mu.Lock()

@@ -45,18 +45,6 @@ func (v *view) knows(id verify.ID) bool {
 	return v.indexed == 0 || !v.lacksIDs && v.last != nil && id.Time() > v.last.Certificate.Forgotten
 }
 
-// IDsAfter calls yield for every id of a command or opaque entry whose timestamp is after ms,
-// which should be no less than the last certificate's Forgotten. Those from AddIDs come first,
-// as often as they were added, and the rest in the log's order.
-func (s *Store) IDsAfter(ms int64, yield func(Known) error) error {
-	if ms == math.MaxInt64 {
-		return nil
-	}
-	s.pruning.RLock() // Starting again, as other reads do, would repeat ids.
-	defer s.pruning.RUnlock()
-	return s.search(s.view.Load(), idQuery{timeRange{ms + 1, math.MaxInt64}, nil, yield})
-}
-
 // idQuery asks for the ids of a time range.
 type idQuery struct {
 	times timeRange

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"tally/internal/base/wire"
 	"tally/verify"
@@ -22,6 +23,7 @@ type view struct {
 	imported  []idBatch
 	quiet     quiet
 	lastEmpty Position // where the newest record starts, if it is an empty block
+	installs  int      // since Open
 	lacksIDs  bool     // ids from before an installed base are still to come
 }
 
@@ -44,10 +46,38 @@ func (v *view) edgeTile(level int) *tile {
 // tileCache holds full tiles, each in the one place that its number gives it.
 // The newest have places of their own, so that reading old entries never slows a receipt.
 type tileCache struct {
-	newest [64]atomic.Pointer[tile]
+	newest [maxNewest]atomic.Pointer[tile]
 	read   [32]atomic.Pointer[tile]
 	upper  [19]atomic.Pointer[tile]
 	large  [2]atomic.Pointer[tile] // the newest, and the last that was read
+
+	filled []filledTile // the newest, in order; guarded by Store.appending
+}
+
+type filledTile struct {
+	place *atomic.Pointer[tile]
+	at    time.Time
+}
+
+// Receipts and results are proved from the newest tiles, so a voter keeps those for a time, at 80 KB each.
+const (
+	minNewest, maxNewest = 64, 2048
+	newestFor            = 250 * time.Millisecond
+)
+
+// fill takes a tile that has just become full, and lets go of those that have been kept for a time.
+func (c *tileCache) fill(t *tile, n uint64, bytes uint32, keptFor time.Duration) {
+	place, now := c.place(t.level, n, bytes, true), time.Now()
+	if t.level == 0 && bytes <= largeTile {
+		// Unusually large tiles must not multiply the memory.
+		most := max(minNewest, min(maxNewest, minNewest*largeTile/int(bytes)))
+		for len(c.filled) >= most || len(c.filled) >= minNewest && now.Sub(c.filled[0].at) >= keptFor {
+			c.filled[0].place.Store(nil)
+			c.filled = c.filled[1:]
+		}
+		c.filled = append(c.filled, filledTile{place, now})
+	}
+	place.Store(t)
 }
 
 // largeTile bounds the cache in bytes. A tile holds its entries' whole outcomes, and those can be a thousand times the usual size.
@@ -136,7 +166,8 @@ func (s *Store) overtaken(v *view, err error) error {
 // current runs read on the newest view, and again if retention drops something under it.
 func current[T any](s *Store, read func(*view) (T, error)) (T, error) {
 	for {
-		if result, err := read(s.view.Load()); !errors.Is(err, errOvertaken) {
+		v := s.view.Load()
+		if result, err := read(v); !errors.Is(s.overtaken(v, err), errOvertaken) {
 			return result, err
 		}
 	}

@@ -49,22 +49,30 @@ func parseHeader(header []byte, at Position) (recordKind, extent) {
 // appendRecord appends one record made of parts, and returns where its data lies.
 func (s *stream) appendRecord(kind recordKind, parts ...[]byte) extent {
 	var sum uint32
-	length := 0
 	for _, p := range parts {
-		sum, length = crc32.Update(sum, castagnoli, p), length+len(p)
+		sum = crc32.Update(sum, castagnoli, p)
 	}
-	if length > math.MaxInt32 {
-		panic(fmt.Sprintf("store: a record of %d bytes", length))
-	}
+	length := recordLength(parts...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := extent{s.end + headerSize, uint32(length)}
+	e := extent{s.end + headerSize, length}
 	header := encodeHeader(kind, e, sum)
 	s.put(header[:])
 	for _, p := range parts {
 		s.put(p)
 	}
 	return e
+}
+
+func recordLength(parts ...[]byte) uint32 {
+	length := 0
+	for _, p := range parts {
+		length += len(p)
+	}
+	if length > math.MaxInt32 {
+		panic(fmt.Sprintf("store: a record of %d bytes", length))
+	}
+	return uint32(length)
 }
 
 // record reads the record whose data is at a position. Of a gap it gives only the extent.

@@ -42,7 +42,7 @@ func (v *view) install(data []byte) error {
 	r := wire.NewReader(data)
 	a, handovers := readAnchor(r), readHandovers(r)
 	size := a.Entries.Size()
-	*v = view{size: size, base: newBase(a), indexed: size, handovers: handovers, lacksIDs: size > 0}
+	*v = view{size: size, base: newBase(a), indexed: size, handovers: handovers, lacksIDs: size > 0, installs: v.installs + 1}
 	return r.Done()
 }
 
@@ -135,7 +135,7 @@ func (s *Store) replaceResults(v *view, from uint64, results [][]byte) error {
 			}
 			x.add(entry, t.leaf((first+uint64(i))%tileWidth))
 		}
-		x.finish(0, func(int, *slot) {}) // These tiles no longer follow from the block records, so they name none to be rebuilt from.
+		x.finish(0) // These tiles no longer follow from the block records, so they name none to be rebuilt from.
 		return nil
 	})
 }

@@ -35,7 +35,9 @@ func TestABlockThatWasReadyWaitsForNoDisk(t *testing.T) {
 	}
 	added := make(chan error, 1)
 	first := h.verified[0]
-	go func() { added <- s.AppendApplying(first, nil, func() [][]byte { return resultsOf(first.Block()) }) }()
+	go func() {
+		added <- s.AppendApplying(first, nil, func(Early) [][]byte { return resultsOf(first.Block()) })
+	}()
 	select {
 	case err := <-added:
 		testkit.Must(t, err)

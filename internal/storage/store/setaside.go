@@ -25,7 +25,7 @@ func (r *recovery) setAside() (dir string, err error) {
 	s := r.store
 	from := r.givenUpFrom()
 	_, end := bounds(r.log)
-	if end <= from {
+	if end <= from || r.loss == nil && s.log.onlyZerosFrom(r.log, from) {
 		return "", nil
 	}
 	if dir, err = s.newSetAside(); err != nil {

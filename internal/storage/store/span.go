@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tally/internal/hashing"
 	"tally/verify"
 )
 
@@ -17,7 +18,7 @@ type Span struct {
 
 // Block parses and hashes the span.
 func (s Span) Block() (verify.Block, error) {
-	run, err := verify.ParseRun(s.Entries)
+	run, err := hashing.ParseRun(s.Entries)
 	return verify.Block{First: s.First, Runs: []verify.Run{run}, Certificate: s.Certificate, Order: s.Order}, err
 }
 
@@ -82,7 +83,7 @@ func (s *Store) locate(v *view, from uint64, maxBytes int) (Located, error) {
 	defer r.close()
 	end, ending, err := s.findEnding(v, r, from, maxBytes)
 	if err != nil {
-		return l, s.overtaken(v, err)
+		return l, err
 	}
 	l.Count, l.Ending, l.bytes = end.size-from, ending, end.bytes
 	err = s.eachTile(v, from, end.size, func(t *tile, first uint64, slots []slot) error {

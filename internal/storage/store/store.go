@@ -30,6 +30,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
@@ -130,10 +132,12 @@ type openFolder struct {
 	doubtful      int        // the file that may be older or torn
 	gap           extent     // the last that punchHoles made
 
-	swept   atomic.Uint64         // the position up to which the quiet stretches are swept
-	growth  atomic.Uint64         // of the log stream, in bytes a second
-	upkept  atomic.Pointer[error] // how upkeep last ended
-	repairs *repairer
+	swept    atomic.Uint64         // the position up to which the quiet stretches are swept
+	growth   atomic.Uint64         // of the log stream, in bytes a second
+	syncRate atomic.Uint64         // in a second
+	syncTime atomic.Int64          // the mean of late, as a duration
+	upkept   atomic.Pointer[error] // how upkeep last ended
+	repairs  *repairer
 
 	syncs   syncWatch
 	reserve reserve
@@ -152,6 +156,7 @@ type openFolder struct {
 	dirty   chan struct{} // something was appended
 	urgent  chan struct{} // a buffer's worth was
 	flushed chan struct{} // something was written
+	grown   chan struct{} // a piece more was synced
 	closed  func() error
 
 	fetching     context.Context // of what reads ask of peers and the archive
@@ -183,6 +188,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	}
 	s := &Store{caller: context.Background()}
 	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
+	s.grown = make(chan struct{}, 1)
 	s.idle, s.scraps = make(idleReaders, maxIdleReaders), scraps.NewFinder()
 	s.repairs, s.falsePacks.found = newRepairer(s), make(chan struct{}, 1)
 	s.UseArchive(o.Archive, o.Retain > 0)
@@ -243,6 +249,9 @@ func (s *Store) close() (err error) {
 func (s *Store) lastCheckpoint() error {
 	if err := s.checkpoint(); err != nil {
 		return err
+	}
+	if s.prepares() {
+		s.log.dropZeros()
 	}
 	return s.classify(s.head.repeat())
 }

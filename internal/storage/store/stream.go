@@ -27,13 +27,15 @@ type stream struct {
 
 	syncing sync.Mutex // taken before writing
 	writing sync.Mutex // taken before mu; a flush can overlap a sync
+	filling sync.Mutex // taken between those two
 
 	mu      sync.Mutex // never held during I/O
 	drained *sync.Cond
 	streamProgress
-	chunks  []*[]byte // the last one holds end
-	chunked Position  // where chunks[0] starts
-	closing bool
+	chunks   []*[]byte  // the last one holds end
+	chunked  Position   // where chunks[0] starts
+	borrowed []borrowed // in order; chunks have nothing yet at their places, which lie past written
+	closing  bool
 	hurried bool // the node is stopping, so nobody waits for room
 }
 
@@ -83,12 +85,21 @@ func (s *stream) append(data []byte) Position {
 
 // put is append for a caller that holds mu.
 func (s *stream) put(data []byte) {
-	for len(data) > 0 {
-		if int((s.end-s.chunked)/s.unit) == len(s.chunks) {
-			s.chunks = append(s.chunks, s.pool.Get().(*[]byte))
-		}
-		n := copy(s.chunkAt(s.end), data)
-		s.end, data = s.end+Position(n), data[n:]
+	s.extend(len(data))
+	s.putAt(s.end-Position(len(data)), data)
+}
+
+// extend adds room to the end. The caller holds mu.
+func (s *stream) extend(n int) {
+	for s.end += Position(n); s.chunked+Position(len(s.chunks))*s.unit < s.end; {
+		s.chunks = append(s.chunks, s.pool.Get().(*[]byte))
+	}
+}
+
+// putAt copies data into the chunks. The caller holds mu.
+func (s *stream) putAt(at Position, data []byte) {
+	for done := 0; done < len(data); {
+		done += copy(s.chunkAt(at+Position(done)), data[done:])
 	}
 }
 
@@ -108,6 +119,9 @@ func (s *stream) flush() error {
 		at, data := s.unwritten(goal)
 		if len(data) == 0 {
 			return nil
+		}
+		if err := s.fill(at + Position(len(data))); err != nil { // Chunk by chunk, so that the kernel copies from the processor's cache.
+			return err
 		}
 		if err := s.wrote(len(data), s.write(at, data)); err != nil {
 			return err
@@ -205,6 +219,9 @@ func (s *stream) hurryWaiters() {
 
 // patchChunks repairs bytes in memory: the newest are read, and perhaps still to be written, from there.
 func (s *stream) patchChunks(at Position, data []byte) {
+	if s.fill(at+Position(len(data))) != nil {
+		return
+	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	s.mu.Lock()
@@ -241,7 +258,7 @@ func (s *stream) dropBefore(at Position, spared []extent) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.start, s.oldest = max(s.start, at), oldest
+	s.start, s.dropped, s.oldest = max(s.start, at), max(s.dropped, at), oldest
 	return nil
 }
 
@@ -269,6 +286,13 @@ func (r *reader) read(p []byte, at Position) error {
 	if at > s.end || Position(len(p)) > s.end-at {
 		s.mu.Unlock()
 		return fmt.Errorf("%s at byte %d is %w: it ends early", s.dir, at, ErrDamaged)
+	}
+	if end := at + Position(len(p)); s.owes(end) {
+		s.mu.Unlock()
+		if err := s.fill(end); err != nil {
+			return err
+		}
+		s.mu.Lock()
 	}
 	onDisk := min(max(s.chunked, s.opened, at)-at, Position(len(p)))
 	for done := onDisk; done < Position(len(p)); {
@@ -304,6 +328,8 @@ func (f *failure) set(err error) error {
 			f.err = fmt.Errorf("the disk failed, so this node writes no more; check the disk and restart the node: %w", err)
 			if errors.Is(err, disk.ErrReplaced) {
 				f.err = fmt.Errorf("the data folder has changed, so this node writes no more; restart the node: %w", err)
+			} else if errors.Is(err, ErrSpoiled) {
+				f.err = err
 			}
 			defer close(f.happened)
 		}

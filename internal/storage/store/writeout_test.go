@@ -17,6 +17,7 @@ type meteredDisk struct {
 	mu             sync.Mutex
 	cached         map[string]int64 // by file: written, and not yet given to the disk
 	written, burst int64
+	writeOut       time.Duration
 }
 
 func openMetered(t *testing.T) (*meteredDisk, *Store) {
@@ -55,6 +56,11 @@ func (f meteredFile) WriteAt(p []byte, offset int64) (int, error) {
 }
 
 func (f meteredFile) WriteOut(_, length int64) {
+	time.Sleep(f.disk.writeOut)
+	f.give(length)
+}
+
+func (f meteredFile) give(length int64) {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
 	n := min(length, f.disk.cached[f.name])
@@ -63,7 +69,7 @@ func (f meteredFile) WriteOut(_, length int64) {
 }
 
 func (f meteredFile) Sync() error {
-	f.WriteOut(0, 1<<30)
+	f.give(1 << 30)
 	return f.File.Sync()
 }
 
@@ -94,7 +100,7 @@ func TestALargeSyncGoesInPieces(t *testing.T) {
 	})
 }
 
-func TestABusyVoterWritesEachByteOnce(t *testing.T) {
+func TestSyncsWriteEachByteOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)

@@ -44,11 +44,11 @@ func pay(c *testcluster.Cluster) client.Receipt {
 func TestADiskThatFillsUp(t *testing.T) {
 	c, a := hostVoter(t)
 	load := c.StartLoad()
-	a.crowded.Store(true)
+	a.free.Store(1 << 30)
 	a.AwaitOwnAlarm("disk_filling")
 	a.fail("write", "", syscall.ENOSPC)
 	a.AwaitOwnAlarm("disk_full")
-	a.crowded.Store(false)
+	a.free.Store(roomy)
 	a.disk.Set(nil)
 	a.AwaitCleared("disk_full")
 	a.AwaitCleared("disk_filling")

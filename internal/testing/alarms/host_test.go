@@ -20,6 +20,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
+	"tally/machine"
 )
 
 // host runs one node of a cluster in the test's own process, where its disk and clock can be made to misbehave.
@@ -29,31 +30,32 @@ type host struct {
 	cluster  *testcluster.Cluster
 	settings config.Node
 	disk     *disktest.Faulty
-	crowded  atomic.Bool  // the disk reports 1% free
-	ahead    atomic.Int64 // of the true time
+	machine  machine.Factory
+	free     atomic.Uint64 // what the disk reports, of 100 GiB
+	ahead    atomic.Int64  // of the true time
 	oneClock bool
-	role     pki.Roles // needed only for a notary
+	role pki.Roles // needed only for a notary
 	stop     func()
 }
 
 // newHost takes over a node that is not running.
 func newHost(t *testing.T, c *testcluster.Cluster, n *testcluster.Node) *host {
-	h := &host{Node: n, t: t, cluster: c, settings: logtest.Must(config.ReadNode(n.Dir)), disk: disktest.Wrap(disk.OS{})}
+	h := &host{Node: n, t: t, cluster: c, settings: logtest.Must(config.ReadNode(n.Dir)), disk: disktest.Wrap(disk.OS{}), machine: ledger.Factory}
+	h.free.Store(roomy)
 	h.settings.MarkDir = n.MarkDir
 	return h
 }
 
+const roomy = 90 << 30
+
 type hostDisk struct {
 	*disktest.Faulty
-	crowded *atomic.Bool
+	free *atomic.Uint64
 }
 
 // Space does not depend on what else fills the machine that runs the test.
 func (d hostDisk) Space(string) (disk.Space, error) {
-	if d.crowded.Load() {
-		return disk.Space{Free: 1 << 30, Total: 100 << 30}, nil
-	}
-	return disk.Space{Free: 90 << 30, Total: 100 << 30}, nil
+	return disk.Space{Free: d.free.Load(), Total: 100 << 30}, nil
 }
 
 func (h *host) start() {
@@ -64,7 +66,7 @@ func (h *host) start() {
 	var running sync.WaitGroup
 	running.Go(func() {
 		err := node.Run(ctx, node.Config{
-			Role: h.role, Settings: h.settings, MachineName: ledger.Name, Machine: ledger.Factory, Logger: logger, FS: hostDisk{h.disk, &h.crowded},
+			Role: h.role, Settings: h.settings, MachineName: ledger.Name, Machine: h.machine, Logger: logger, FS: hostDisk{h.disk, &h.free},
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.ahead.Load())) }, OneClock: h.oneClock,
 		})
 		logger.Warn("ended", "error", err)

@@ -46,7 +46,7 @@ func (w *world) submit(m *machine, entries ...verify.Entry) {
 	}
 	run := must(verify.NewRun(entries...))
 	m.step(func(now consensus.Clock) {
-		w.clients.at[m.core.Submit(now, run, consensus.ChecksumOf(run.Bytes()))] = w.now
+		w.clients.at[m.core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))] = w.now
 	})
 }
 

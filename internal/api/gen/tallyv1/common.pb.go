@@ -36,6 +36,8 @@ const (
 	Kind_KIND_CHECKPOINT Kind = 5
 	Kind_KIND_STATE_HASH Kind = 6
 	Kind_KIND_FACTS      Kind = 7
+	Kind_KIND_SEARCH     Kind = 8
+	Kind_KIND_RUN        Kind = 9
 )
 
 // Enum value maps for Kind.
@@ -49,6 +51,8 @@ var (
 		5: "KIND_CHECKPOINT",
 		6: "KIND_STATE_HASH",
 		7: "KIND_FACTS",
+		8: "KIND_SEARCH",
+		9: "KIND_RUN",
 	}
 	Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -59,6 +63,8 @@ var (
 		"KIND_CHECKPOINT":  5,
 		"KIND_STATE_HASH":  6,
 		"KIND_FACTS":       7,
+		"KIND_SEARCH":      8,
+		"KIND_RUN":         9,
 	}
 )
 
@@ -251,7 +257,11 @@ type Entry struct {
 	// The result's proof in the tree of results: that of the answer's state if it is past this entry, and otherwise that of its attestation.
 	ResultProof [][]byte `protobuf:"bytes,11,rep,name=result_proof,json=resultProof,proto3" json:"result_proof,omitempty"`
 	// What the result's leaf holds besides the result, the entry's time among it. Left out before the switch.
-	Stamp         *Stamp `protobuf:"bytes,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp *Stamp `protobuf:"bytes,12,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Only a Tail that asks for postings has these two, which the node has decoded. The reference is the
+	// command's own, or else that of the hold or payment that it names.
+	Postings      []*Posting `protobuf:"bytes,13,rep,name=postings,proto3" json:"postings,omitempty"`
+	Reference     string     `protobuf:"bytes,14,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +380,127 @@ func (x *Entry) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Entry) GetPostings() []*Posting {
+	if x != nil {
+		return x.Postings
+	}
+	return nil
+}
+
+func (x *Entry) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+// Posting is one account's side of a payment, or of an entry that touched the account and paid nothing.
+// The account and the amount are always there.
+type Posting struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account *uint64                `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// How many of the next account numbers have this very posting too.
+	More uint32 `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	// Counted from 1 in a command of legs.
+	Leg uint32 `protobuf:"varint,3,opt,name=leg,proto3" json:"leg,omitempty"`
+	// What was added to the balance.
+	Amount *int64 `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Asset  string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
+	// The account on the other side, if there is just one.
+	Counterparty *uint64 `protobuf:"varint,6,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// After the whole entry. Left out before the switch.
+	Balance       *int64 `protobuf:"varint,7,opt,name=balance,proto3,oneof" json:"balance,omitempty"`
+	Held          *int64 `protobuf:"varint,8,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Posting) Reset() {
+	*x = Posting{}
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Posting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Posting) ProtoMessage() {}
+
+func (x *Posting) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_common_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Posting.ProtoReflect.Descriptor instead.
+func (*Posting) Descriptor() ([]byte, []int) {
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Posting) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *Posting) GetMore() uint32 {
+	if x != nil {
+		return x.More
+	}
+	return 0
+}
+
+func (x *Posting) GetLeg() uint32 {
+	if x != nil {
+		return x.Leg
+	}
+	return 0
+}
+
+func (x *Posting) GetAmount() int64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+func (x *Posting) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *Posting) GetCounterparty() uint64 {
+	if x != nil && x.Counterparty != nil {
+		return *x.Counterparty
+	}
+	return 0
+}
+
+func (x *Posting) GetBalance() int64 {
+	if x != nil && x.Balance != nil {
+		return *x.Balance
+	}
+	return 0
+}
+
+func (x *Posting) GetHeld() int64 {
+	if x != nil && x.Held != nil {
+		return *x.Held
+	}
+	return 0
+}
+
 // Stamp completes the leaf of a result, from the switch on.
 type Stamp struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -384,7 +515,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_tally_v1_common_proto_msgTypes[3]
+	mi := &file_tally_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +527,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[3]
+	mi := &file_tally_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +540,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stamp) GetTimeMs() int64 {
@@ -459,7 +590,7 @@ type StateProof struct {
 
 func (x *StateProof) Reset() {
 	*x = StateProof{}
-	mi := &file_tally_v1_common_proto_msgTypes[4]
+	mi := &file_tally_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +602,7 @@ func (x *StateProof) String() string {
 func (*StateProof) ProtoMessage() {}
 
 func (x *StateProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[4]
+	mi := &file_tally_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +615,7 @@ func (x *StateProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateProof.ProtoReflect.Descriptor instead.
 func (*StateProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateProof) GetSize() uint64 {
@@ -551,7 +682,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_tally_v1_common_proto_msgTypes[5]
+	mi := &file_tally_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +694,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[5]
+	mi := &file_tally_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +707,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Layout) GetTimeMs() int64 {
@@ -619,7 +750,7 @@ type TableRoot struct {
 
 func (x *TableRoot) Reset() {
 	*x = TableRoot{}
-	mi := &file_tally_v1_common_proto_msgTypes[6]
+	mi := &file_tally_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +762,7 @@ func (x *TableRoot) String() string {
 func (*TableRoot) ProtoMessage() {}
 
 func (x *TableRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[6]
+	mi := &file_tally_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +775,7 @@ func (x *TableRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableRoot.ProtoReflect.Descriptor instead.
 func (*TableRoot) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TableRoot) GetName() string {
@@ -681,7 +812,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_tally_v1_common_proto_msgTypes[7]
+	mi := &file_tally_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +824,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_common_proto_msgTypes[7]
+	mi := &file_tally_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +837,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_tally_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Witness) GetId() string {
@@ -750,7 +881,7 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\bVerified\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x03R\tlogTimeMs\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\"\xf3\x02\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\"\xc0\x03\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
@@ -766,7 +897,25 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x05proof\x18\n" +
 	" \x03(\fR\x05proof\x12!\n" +
 	"\fresult_proof\x18\v \x03(\fR\vresultProof\x12%\n" +
-	"\x05stamp\x18\f \x01(\v2\x0f.tally.v1.StampR\x05stamp\"i\n" +
+	"\x05stamp\x18\f \x01(\v2\x0f.tally.v1.StampR\x05stamp\x12-\n" +
+	"\bpostings\x18\r \x03(\v2\x11.tally.v1.PostingR\bpostings\x12\x1c\n" +
+	"\treference\x18\x0e \x01(\tR\treference\"\x9f\x02\n" +
+	"\aPosting\x12\x1d\n" +
+	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\rR\x04more\x12\x10\n" +
+	"\x03leg\x18\x03 \x01(\rR\x03leg\x12\x1b\n" +
+	"\x06amount\x18\x04 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x14\n" +
+	"\x05asset\x18\x05 \x01(\tR\x05asset\x12'\n" +
+	"\fcounterparty\x18\x06 \x01(\x04H\x02R\fcounterparty\x88\x01\x01\x12\x1d\n" +
+	"\abalance\x18\a \x01(\x03H\x03R\abalance\x88\x01\x01\x12\x17\n" +
+	"\x04held\x18\b \x01(\x03H\x04R\x04held\x88\x01\x01B\n" +
+	"\n" +
+	"\b_accountB\t\n" +
+	"\a_amountB\x0f\n" +
+	"\r_counterpartyB\n" +
+	"\n" +
+	"\b_balanceB\a\n" +
+	"\x05_held\"i\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\fR\x04salt\x12\x14\n" +
@@ -795,7 +944,7 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04seat\x18\x02 \x01(\tR\x04seat\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05proof\x18\x04 \x03(\fR\x05proof*\xa0\x01\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof*\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_COMMAND\x10\x01\x12\x0f\n" +
@@ -805,7 +954,9 @@ const file_tally_v1_common_proto_rawDesc = "" +
 	"\x0fKIND_CHECKPOINT\x10\x05\x12\x13\n" +
 	"\x0fKIND_STATE_HASH\x10\x06\x12\x0e\n" +
 	"\n" +
-	"KIND_FACTS\x10\aB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"KIND_FACTS\x10\a\x12\x0f\n" +
+	"\vKIND_SEARCH\x10\b\x12\f\n" +
+	"\bKIND_RUN\x10\tB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_common_proto_rawDescOnce sync.Once
@@ -820,30 +971,32 @@ func file_tally_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tally_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tally_v1_common_proto_goTypes = []any{
 	(Kind)(0),          // 0: tally.v1.Kind
 	(*Freshness)(nil),  // 1: tally.v1.Freshness
 	(*Verified)(nil),   // 2: tally.v1.Verified
 	(*Entry)(nil),      // 3: tally.v1.Entry
-	(*Stamp)(nil),      // 4: tally.v1.Stamp
-	(*StateProof)(nil), // 5: tally.v1.StateProof
-	(*Layout)(nil),     // 6: tally.v1.Layout
-	(*TableRoot)(nil),  // 7: tally.v1.TableRoot
-	(*Witness)(nil),    // 8: tally.v1.Witness
+	(*Posting)(nil),    // 4: tally.v1.Posting
+	(*Stamp)(nil),      // 5: tally.v1.Stamp
+	(*StateProof)(nil), // 6: tally.v1.StateProof
+	(*Layout)(nil),     // 7: tally.v1.Layout
+	(*TableRoot)(nil),  // 8: tally.v1.TableRoot
+	(*Witness)(nil),    // 9: tally.v1.Witness
 }
 var file_tally_v1_common_proto_depIdxs = []int32{
 	0, // 0: tally.v1.Entry.kind:type_name -> tally.v1.Kind
-	4, // 1: tally.v1.Entry.stamp:type_name -> tally.v1.Stamp
-	8, // 2: tally.v1.StateProof.witnesses:type_name -> tally.v1.Witness
-	6, // 3: tally.v1.StateProof.layout:type_name -> tally.v1.Layout
-	7, // 4: tally.v1.Layout.facts:type_name -> tally.v1.TableRoot
-	7, // 5: tally.v1.Layout.tables:type_name -> tally.v1.TableRoot
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 1: tally.v1.Entry.stamp:type_name -> tally.v1.Stamp
+	4, // 2: tally.v1.Entry.postings:type_name -> tally.v1.Posting
+	9, // 3: tally.v1.StateProof.witnesses:type_name -> tally.v1.Witness
+	7, // 4: tally.v1.StateProof.layout:type_name -> tally.v1.Layout
+	8, // 5: tally.v1.Layout.facts:type_name -> tally.v1.TableRoot
+	8, // 6: tally.v1.Layout.tables:type_name -> tally.v1.TableRoot
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_common_proto_init() }
@@ -851,13 +1004,14 @@ func file_tally_v1_common_proto_init() {
 	if File_tally_v1_common_proto != nil {
 		return
 	}
+	file_tally_v1_common_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_common_proto_rawDesc), len(file_tally_v1_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

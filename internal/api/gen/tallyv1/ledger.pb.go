@@ -969,7 +969,9 @@ type Movement struct {
 	SharedProof       uint32 `protobuf:"varint,3,opt,name=shared_proof,json=sharedProof,proto3" json:"shared_proof,omitempty"`
 	SharedResultProof uint32 `protobuf:"varint,4,opt,name=shared_result_proof,json=sharedResultProof,proto3" json:"shared_result_proof,omitempty"`
 	// For the expiry of holds: the salt of the entry's result, which shows that the entry is no command.
-	ResultSalt    []byte `protobuf:"bytes,5,opt,name=result_salt,json=resultSalt,proto3" json:"result_salt,omitempty"`
+	ResultSalt []byte `protobuf:"bytes,5,opt,name=result_salt,json=resultSalt,proto3" json:"result_salt,omitempty"`
+	// The account on the other side, if there is just one. It follows from the entry's command and result, so compact leaves it out.
+	Counterparty  *uint64 `protobuf:"varint,6,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1037,6 +1039,13 @@ func (x *Movement) GetResultSalt() []byte {
 		return x.ResultSalt
 	}
 	return nil
+}
+
+func (x *Movement) GetCounterparty() uint64 {
+	if x != nil && x.Counterparty != nil {
+		return *x.Counterparty
+	}
+	return 0
 }
 
 type SeekHistoryRequest struct {
@@ -1208,7 +1217,9 @@ func (x *SeekHistoryResponse) GetMarks() []uint64 {
 type FindTimeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In Unix milliseconds. The node waits briefly for a state hash that has passed it.
-	TimeMs        int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// A branch needs the account that the index is for. It gives one that divides that account's movements as the time does.
+	Account       *uint64 `protobuf:"varint,2,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1257,13 @@ func (*FindTimeRequest) Descriptor() ([]byte, []int) {
 func (x *FindTimeRequest) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *FindTimeRequest) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
 	}
 	return 0
 }
@@ -1968,11 +1986,214 @@ func (x *KeyProof) GetRows() []*RowProof {
 	return nil
 }
 
+type ListAccountsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Empty means all that the caller may read. Another name's accounts take the reader role.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Leave out the accounts of other assets. A page may then be short, or empty, and still have a next. Not with prove.
+	Asset *string `protobuf:"bytes,3,opt,name=asset,proto3,oneof" json:"asset,omitempty"`
+	// The next of the page before. It is a slot of the table of accounts, which has them in the order of their opening.
+	Start uint64 `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	// The most accounts to look at: 100 if zero, and never over 16,384.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Send tables in place of accounts.
+	Prove bool `protobuf:"varint,6,opt,name=prove,proto3" json:"prove,omitempty"`
+	// If there is a next page, keep this state for it: while a page is asked for every 30 s, and the node has room.
+	Keep bool `protobuf:"varint,7,opt,name=keep,proto3" json:"keep,omitempty"`
+	// The verified index of the page before, which asked to keep. A node that lacks that state is unavailable.
+	AtIndex uint64 `protobuf:"varint,8,opt,name=at_index,json=atIndex,proto3" json:"at_index,omitempty"`
+	// In place of a page, these accounts, less those that are not open. It takes the reader role. At most 16,384.
+	Numbers       []uint64 `protobuf:"varint,9,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ListAccountsRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListAccountsRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetAsset() string {
+	if x != nil && x.Asset != nil {
+		return *x.Asset
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetProve() bool {
+	if x != nil {
+		return x.Prove
+	}
+	return false
+}
+
+func (x *ListAccountsRequest) GetKeep() bool {
+	if x != nil {
+		return x.Keep
+	}
+	return false
+}
+
+func (x *ListAccountsRequest) GetAtIndex() uint64 {
+	if x != nil {
+		return x.AtIndex
+	}
+	return 0
+}
+
+func (x *ListAccountsRequest) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+type ListAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of a state hash.
+	Verified *Verified  `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Accounts []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// Left out on the last page.
+	Next *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// These three are sent only with prove. The tables have the accounts' rows, those that they point to, and that of their one owner.
+	Certificate   string        `protobuf:"bytes,4,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	State         *StateProof   `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Tables        []*TableProof `protobuf:"bytes,6,rep,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListAccountsResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+func (x *ListAccountsResponse) GetCertificate() string {
+	if x != nil {
+		return x.Certificate
+	}
+	return ""
+}
+
+func (x *ListAccountsResponse) GetState() *StateProof {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetTables() []*TableProof {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 var File_tally_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x1dtally/v1/ledger_command.proto\x1a\x14tally/v1/proof.proto\"\xc3\x01\n" +
+	"\x15tally/v1/ledger.proto\x12\btally.v1\x1a\x15tally/v1/common.proto\x1a\x15tally/v1/follow.proto\x1a\x1dtally/v1/ledger_command.proto\x1a\x14tally/v1/proof.proto\"\xc3\x01\n" +
 	"\x0fExecuteResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
@@ -2067,14 +2288,16 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\tmovements\x18\a \x03(\v2\x12.tally.v1.MovementR\tmovements\x12&\n" +
 	"\x04rows\x18\b \x03(\v2\x12.tally.v1.RowProofR\x04rows\x12 \n" +
 	"\vattestation\x18\t \x01(\fR\vattestationB\a\n" +
-	"\x05_next\"\xc1\x01\n" +
+	"\x05_next\"\xfb\x01\n" +
 	"\bMovement\x12)\n" +
 	"\x05proof\x18\x01 \x01(\v2\x13.tally.v1.LineProofR\x05proof\x12\x16\n" +
 	"\x06hidden\x18\x02 \x01(\bR\x06hidden\x12!\n" +
 	"\fshared_proof\x18\x03 \x01(\rR\vsharedProof\x12.\n" +
 	"\x13shared_result_proof\x18\x04 \x01(\rR\x11sharedResultProof\x12\x1f\n" +
 	"\vresult_salt\x18\x05 \x01(\fR\n" +
-	"resultSalt\"\xb6\x01\n" +
+	"resultSalt\x12'\n" +
+	"\fcounterparty\x18\x06 \x01(\x04H\x00R\fcounterparty\x88\x01\x01B\x0f\n" +
+	"\r_counterparty\"\xb6\x01\n" +
 	"\x12SeekHistoryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
@@ -2089,9 +2312,12 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04done\x18\x04 \x01(\bR\x04done\x12\x14\n" +
 	"\x05lined\x18\x05 \x01(\bR\x05lined\x12\x14\n" +
-	"\x05marks\x18\x06 \x03(\x04R\x05marks\"*\n" +
+	"\x05marks\x18\x06 \x03(\x04R\x05marks\"U\n" +
 	"\x0fFindTimeRequest\x12\x17\n" +
-	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\"\xd6\x01\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
+	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01B\n" +
+	"\n" +
+	"\b_account\"\xd6\x01\n" +
 	"\x10FindTimeResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12\x14\n" +
@@ -2153,16 +2379,37 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
 	"\vattestation\x18\x03 \x01(\fR\vattestation\x12&\n" +
-	"\x04rows\x18\x04 \x03(\v2\x12.tally.v1.RowProofR\x04rows2\xc4\x05\n" +
+	"\x04rows\x18\x04 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\x8e\x02\n" +
+	"\x13ListAccountsRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
+	"\x05asset\x18\x03 \x01(\tH\x00R\x05asset\x88\x01\x01\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x04R\x05start\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05prove\x18\x06 \x01(\bR\x05prove\x12\x12\n" +
+	"\x04keep\x18\a \x01(\bR\x04keep\x12\x19\n" +
+	"\bat_index\x18\b \x01(\x04R\aatIndex\x12\x18\n" +
+	"\anumbers\x18\t \x03(\x04R\anumbersB\b\n" +
+	"\x06_asset\"\x93\x02\n" +
+	"\x14ListAccountsResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12-\n" +
+	"\baccounts\x18\x02 \x03(\v2\x11.tally.v1.AccountR\baccounts\x12\x17\n" +
+	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01\x12 \n" +
+	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12*\n" +
+	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12,\n" +
+	"\x06tables\x18\x06 \x03(\v2\x14.tally.v1.TableProofR\x06tablesB\a\n" +
+	"\x05_next2\xd2\x06\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
 	"\bTransfer\x12\x19.tally.v1.TransferRequest\x1a\x1a.tally.v1.TransferResponse\x12G\n" +
 	"\n" +
-	"GetBalance\x12\x1b.tally.v1.GetBalanceRequest\x1a\x1c.tally.v1.GetBalanceResponse\x12G\n" +
+	"GetBalance\x12\x1b.tally.v1.GetBalanceRequest\x1a\x1c.tally.v1.GetBalanceResponse\x12M\n" +
+	"\fListAccounts\x12\x1d.tally.v1.ListAccountsRequest\x1a\x1e.tally.v1.ListAccountsResponse\x12G\n" +
 	"\n" +
 	"GetHistory\x12\x1b.tally.v1.GetHistoryRequest\x1a\x1c.tally.v1.GetHistoryResponse\x12J\n" +
-	"\vSeekHistory\x12\x1c.tally.v1.SeekHistoryRequest\x1a\x1d.tally.v1.SeekHistoryResponse\x12A\n" +
+	"\vSeekHistory\x12\x1c.tally.v1.SeekHistoryRequest\x1a\x1d.tally.v1.SeekHistoryResponse\x12=\n" +
+	"\x06Follow\x12\x17.tally.v1.FollowRequest\x1a\x18.tally.v1.FollowResponse0\x01\x12A\n" +
 	"\bFindTime\x12\x19.tally.v1.FindTimeRequest\x1a\x1a.tally.v1.FindTimeResponse\x12P\n" +
 	"\rFindReference\x12\x1e.tally.v1.FindReferenceRequest\x1a\x1f.tally.v1.FindReferenceResponse\x12>\n" +
 	"\aGetHold\x12\x18.tally.v1.GetHoldRequest\x1a\x19.tally.v1.GetHoldResponse\x12G\n" +
@@ -2181,7 +2428,7 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tally_v1_ledger_proto_goTypes = []any{
 	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
 	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
@@ -2206,76 +2453,90 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*GetMandateRequest)(nil),     // 20: tally.v1.GetMandateRequest
 	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
 	(*KeyProof)(nil),              // 22: tally.v1.KeyProof
-	(*Entry)(nil),                 // 23: tally.v1.Entry
-	(*Freshness)(nil),             // 24: tally.v1.Freshness
-	(*Verified)(nil),              // 25: tally.v1.Verified
-	(*StateProof)(nil),            // 26: tally.v1.StateProof
-	(*RowProof)(nil),              // 27: tally.v1.RowProof
-	(*LineProof)(nil),             // 28: tally.v1.LineProof
-	(*Reference)(nil),             // 29: tally.v1.Reference
-	(*LedgerCommand)(nil),         // 30: tally.v1.LedgerCommand
+	(*ListAccountsRequest)(nil),   // 23: tally.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 24: tally.v1.ListAccountsResponse
+	(*Entry)(nil),                 // 25: tally.v1.Entry
+	(*Freshness)(nil),             // 26: tally.v1.Freshness
+	(*Verified)(nil),              // 27: tally.v1.Verified
+	(*StateProof)(nil),            // 28: tally.v1.StateProof
+	(*RowProof)(nil),              // 29: tally.v1.RowProof
+	(*LineProof)(nil),             // 30: tally.v1.LineProof
+	(*Reference)(nil),             // 31: tally.v1.Reference
+	(*TableProof)(nil),            // 32: tally.v1.TableProof
+	(*LedgerCommand)(nil),         // 33: tally.v1.LedgerCommand
+	(*FollowRequest)(nil),         // 34: tally.v1.FollowRequest
+	(*FollowResponse)(nil),        // 35: tally.v1.FollowResponse
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	23, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	23, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	23, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	24, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	25, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	25, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	25, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	26, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	26, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
-	27, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
-	24, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	28, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	29, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	26, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	23, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	26, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	25, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	28, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
 	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
-	27, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
-	28, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
-	24, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
-	25, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
-	26, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	29, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	30, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	26, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	27, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	28, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
 	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
 	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
-	24, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
-	25, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
-	23, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
-	26, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
-	24, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	26, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	27, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	25, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	28, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	26, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
 	22, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
-	24, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	26, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
 	22, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
-	26, // 33: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
-	27, // 34: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
-	30, // 35: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
-	1,  // 36: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	3,  // 37: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	6,  // 38: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	8,  // 39: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	11, // 40: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
-	13, // 41: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
-	16, // 42: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
-	18, // 43: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
-	20, // 44: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
-	0,  // 45: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 46: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 47: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 48: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	9,  // 49: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	12, // 50: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
-	14, // 51: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
-	17, // 52: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
-	19, // 53: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
-	21, // 54: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
-	45, // [45:55] is the sub-list for method output_type
-	35, // [35:45] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	28, // 33: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
+	29, // 34: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
+	26, // 35: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
+	27, // 36: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
+	5,  // 37: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
+	28, // 38: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
+	32, // 39: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
+	33, // 40: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 41: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 42: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 43: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	23, // 44: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
+	8,  // 45: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	11, // 46: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
+	34, // 47: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
+	13, // 48: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
+	16, // 49: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
+	18, // 50: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
+	20, // 51: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
+	0,  // 52: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 53: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 54: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 55: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	24, // 56: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
+	9,  // 57: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 58: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	35, // 59: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
+	14, // 60: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 61: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 62: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 63: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	52, // [52:64] is the sub-list for method output_type
+	40, // [40:52] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -2284,6 +2545,7 @@ func file_tally_v1_ledger_proto_init() {
 		return
 	}
 	file_tally_v1_common_proto_init()
+	file_tally_v1_follow_proto_init()
 	file_tally_v1_ledger_command_proto_init()
 	file_tally_v1_proof_proto_init()
 	file_tally_v1_ledger_proto_msgTypes[0].OneofWrappers = []any{}
@@ -2292,16 +2554,20 @@ func file_tally_v1_ledger_proto_init() {
 	file_tally_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

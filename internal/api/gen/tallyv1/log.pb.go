@@ -1122,7 +1122,9 @@ type TailRequest struct {
 	// With packed, send each entry's whole outcome in place of its result: its time, salts and lines too.
 	Outcomes bool `protobuf:"varint,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// Send entries as soon as they are saved. Otherwise each waits, about a second, for a state hash that proves its result.
-	Unproved      bool `protobuf:"varint,6,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	Unproved bool `protobuf:"varint,6,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// Decode what each entry of a ledger did to accounts. Not with packed.
+	Postings      bool `protobuf:"varint,7,opt,name=postings,proto3" json:"postings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1197,13 @@ func (x *TailRequest) GetOutcomes() bool {
 func (x *TailRequest) GetUnproved() bool {
 	if x != nil {
 		return x.Unproved
+	}
+	return false
+}
+
+func (x *TailRequest) GetPostings() bool {
+	if x != nil {
+		return x.Postings
 	}
 	return false
 }
@@ -1555,14 +1564,15 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12%\n" +
 	"\x05entry\x18\x03 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12*\n" +
 	"\x05state\x18\x04 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
-	"\vattestation\x18\x05 \x01(\fR\vattestation\"\xb8\x01\n" +
+	"\vattestation\x18\x05 \x01(\fR\vattestation\"\xd4\x01\n" +
 	"\vTailRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
 	"\x05until\x18\x02 \x01(\x04H\x00R\x05until\x88\x01\x01\x12 \n" +
 	"\vattachments\x18\x03 \x01(\bR\vattachments\x12\x16\n" +
 	"\x06packed\x18\x04 \x01(\bR\x06packed\x12\x1a\n" +
 	"\boutcomes\x18\x05 \x01(\bR\boutcomes\x12\x1a\n" +
-	"\bunproved\x18\x06 \x01(\bR\bunprovedB\b\n" +
+	"\bunproved\x18\x06 \x01(\bR\bunproved\x12\x1a\n" +
+	"\bpostings\x18\a \x01(\bR\bpostingsB\b\n" +
 	"\x06_until\"\xb9\x03\n" +
 	"\fTailResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +

@@ -107,6 +107,78 @@ func (x *RowProof) GetChanges() []byte {
 	return nil
 }
 
+// TableProof shows some rows of one table at a state hash.
+type TableProof struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// In rising order.
+	Slots []uint64 `protobuf:"varint,2,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	// Each row behind its salt, end to end.
+	Leaves []byte `protobuf:"bytes,3,opt,name=leaves,proto3" json:"leaves,omitempty"`
+	// The roots of the largest subtrees that have none of these rows, from left to right, end to end.
+	Joint         []byte `protobuf:"bytes,4,opt,name=joint,proto3" json:"joint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableProof) Reset() {
+	*x = TableProof{}
+	mi := &file_tally_v1_proof_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableProof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableProof) ProtoMessage() {}
+
+func (x *TableProof) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_proof_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableProof.ProtoReflect.Descriptor instead.
+func (*TableProof) Descriptor() ([]byte, []int) {
+	return file_tally_v1_proof_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TableProof) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *TableProof) GetSlots() []uint64 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *TableProof) GetLeaves() []byte {
+	if x != nil {
+		return x.Leaves
+	}
+	return nil
+}
+
+func (x *TableProof) GetJoint() []byte {
+	if x != nil {
+		return x.Joint
+	}
+	return nil
+}
+
 // OutcomeProof shows an entry's result and, from the switch on, its time.
 type OutcomeProof struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -120,7 +192,7 @@ type OutcomeProof struct {
 
 func (x *OutcomeProof) Reset() {
 	*x = OutcomeProof{}
-	mi := &file_tally_v1_proof_proto_msgTypes[1]
+	mi := &file_tally_v1_proof_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +204,7 @@ func (x *OutcomeProof) String() string {
 func (*OutcomeProof) ProtoMessage() {}
 
 func (x *OutcomeProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_proof_proto_msgTypes[1]
+	mi := &file_tally_v1_proof_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +217,7 @@ func (x *OutcomeProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeProof.ProtoReflect.Descriptor instead.
 func (*OutcomeProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_proof_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_proof_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OutcomeProof) GetResult() []byte {
@@ -187,7 +259,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_tally_v1_proof_proto_msgTypes[2]
+	mi := &file_tally_v1_proof_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +271,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_proof_proto_msgTypes[2]
+	mi := &file_tally_v1_proof_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +284,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_tally_v1_proof_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_proof_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Line) GetAccount() uint64 {
@@ -276,7 +348,7 @@ type LineProof struct {
 
 func (x *LineProof) Reset() {
 	*x = LineProof{}
-	mi := &file_tally_v1_proof_proto_msgTypes[3]
+	mi := &file_tally_v1_proof_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +360,7 @@ func (x *LineProof) String() string {
 func (*LineProof) ProtoMessage() {}
 
 func (x *LineProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_proof_proto_msgTypes[3]
+	mi := &file_tally_v1_proof_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +373,7 @@ func (x *LineProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineProof.ProtoReflect.Descriptor instead.
 func (*LineProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_proof_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_proof_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LineProof) GetLine() *Line {
@@ -371,7 +443,13 @@ const file_tally_v1_proof_proto_rawDesc = "" +
 	"\x04salt\x18\x03 \x01(\fR\x04salt\x12\x10\n" +
 	"\x03row\x18\x04 \x01(\fR\x03row\x12\x12\n" +
 	"\x04path\x18\x05 \x01(\fR\x04path\x12\x18\n" +
-	"\achanges\x18\x06 \x01(\fR\achanges\"a\n" +
+	"\achanges\x18\x06 \x01(\fR\achanges\"f\n" +
+	"\n" +
+	"TableProof\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
+	"\x05slots\x18\x02 \x03(\x04R\x05slots\x12\x16\n" +
+	"\x06leaves\x18\x03 \x01(\fR\x06leaves\x12\x14\n" +
+	"\x05joint\x18\x04 \x01(\fR\x05joint\"a\n" +
 	"\fOutcomeProof\x12\x16\n" +
 	"\x06result\x18\x01 \x01(\fR\x06result\x12%\n" +
 	"\x05stamp\x18\x02 \x01(\v2\x0f.tally.v1.StampR\x05stamp\x12\x12\n" +
@@ -406,17 +484,18 @@ func file_tally_v1_proof_proto_rawDescGZIP() []byte {
 	return file_tally_v1_proof_proto_rawDescData
 }
 
-var file_tally_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tally_v1_proof_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_proof_proto_goTypes = []any{
 	(*RowProof)(nil),     // 0: tally.v1.RowProof
-	(*OutcomeProof)(nil), // 1: tally.v1.OutcomeProof
-	(*Line)(nil),         // 2: tally.v1.Line
-	(*LineProof)(nil),    // 3: tally.v1.LineProof
-	(*Stamp)(nil),        // 4: tally.v1.Stamp
+	(*TableProof)(nil),   // 1: tally.v1.TableProof
+	(*OutcomeProof)(nil), // 2: tally.v1.OutcomeProof
+	(*Line)(nil),         // 3: tally.v1.Line
+	(*LineProof)(nil),    // 4: tally.v1.LineProof
+	(*Stamp)(nil),        // 5: tally.v1.Stamp
 }
 var file_tally_v1_proof_proto_depIdxs = []int32{
-	4, // 0: tally.v1.OutcomeProof.stamp:type_name -> tally.v1.Stamp
-	2, // 1: tally.v1.LineProof.line:type_name -> tally.v1.Line
+	5, // 0: tally.v1.OutcomeProof.stamp:type_name -> tally.v1.Stamp
+	3, // 1: tally.v1.LineProof.line:type_name -> tally.v1.Line
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -436,7 +515,7 @@ func file_tally_v1_proof_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_proof_proto_rawDesc), len(file_tally_v1_proof_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

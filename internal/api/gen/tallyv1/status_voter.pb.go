@@ -108,7 +108,15 @@ type VoterStatus struct {
 	// How many syncs it has finished. The count may start again.
 	Syncs uint64 `protobuf:"varint,33,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// Set if it has a notary.
-	Notary        *NotaryLink `protobuf:"bytes,34,opt,name=notary,proto3" json:"notary,omitempty"`
+	Notary *NotaryLink `protobuf:"bytes,34,opt,name=notary,proto3" json:"notary,omitempty"`
+	// Where its commands have spent their time since the start, in the order of the stages.
+	Stages []*StageLatency `protobuf:"bytes,35,rep,name=stages,proto3" json:"stages,omitempty"`
+	// Set if it has saved commands in the last ten seconds.
+	Recent *RecentLatency `protobuf:"bytes,36,opt,name=recent,proto3" json:"recent,omitempty"`
+	// The mean time by which its host has held it up of late. Zero before rules 4.
+	HeldUpMs float64 `protobuf:"fixed64,40,opt,name=held_up_ms,json=heldUpMs,proto3" json:"held_up_ms,omitempty"`
+	// That is far more than another voter's, so the cluster works round it.
+	Faltering     bool `protobuf:"varint,41,opt,name=faltering,proto3" json:"faltering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +263,159 @@ func (x *VoterStatus) GetNotary() *NotaryLink {
 	return nil
 }
 
+func (x *VoterStatus) GetStages() []*StageLatency {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+func (x *VoterStatus) GetRecent() *RecentLatency {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *VoterStatus) GetHeldUpMs() float64 {
+	if x != nil {
+		return x.HeldUpMs
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetFaltering() bool {
+	if x != nil {
+		return x.Faltering
+	}
+	return false
+}
+
+// RecentLatency describes a voter's commands of the last ten seconds.
+type RecentLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	P99Ms float64                `protobuf:"fixed64,1,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
+	// The stage with the highest p99.
+	LargestStage      string  `protobuf:"bytes,2,opt,name=largest_stage,json=largestStage,proto3" json:"largest_stage,omitempty"`
+	LargestStageP99Ms float64 `protobuf:"fixed64,3,opt,name=largest_stage_p99_ms,json=largestStageP99Ms,proto3" json:"largest_stage_p99_ms,omitempty"`
+	// How long work that was ready waited to be run.
+	ProcessorP99Ms float64 `protobuf:"fixed64,4,opt,name=processor_p99_ms,json=processorP99Ms,proto3" json:"processor_p99_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RecentLatency) Reset() {
+	*x = RecentLatency{}
+	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentLatency) ProtoMessage() {}
+
+func (x *RecentLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentLatency.ProtoReflect.Descriptor instead.
+func (*RecentLatency) Descriptor() ([]byte, []int) {
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RecentLatency) GetP99Ms() float64 {
+	if x != nil {
+		return x.P99Ms
+	}
+	return 0
+}
+
+func (x *RecentLatency) GetLargestStage() string {
+	if x != nil {
+		return x.LargestStage
+	}
+	return ""
+}
+
+func (x *RecentLatency) GetLargestStageP99Ms() float64 {
+	if x != nil {
+		return x.LargestStageP99Ms
+	}
+	return 0
+}
+
+func (x *RecentLatency) GetProcessorP99Ms() float64 {
+	if x != nil {
+		return x.ProcessorP99Ms
+	}
+	return 0
+}
+
+// StageLatency is the time that commands took in one stage.
+type StageLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of admission, batching, cut, sync, notary, agreement, applying and reply. Or processor, for samples of the wait to be run.
+	Stage         string     `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Latency       *Histogram `protobuf:"bytes,2,opt,name=latency,proto3" json:"latency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageLatency) Reset() {
+	*x = StageLatency{}
+	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageLatency) ProtoMessage() {}
+
+func (x *StageLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageLatency.ProtoReflect.Descriptor instead.
+func (*StageLatency) Descriptor() ([]byte, []int) {
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StageLatency) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *StageLatency) GetLatency() *Histogram {
+	if x != nil {
+		return x.Latency
+	}
+	return nil
+}
+
 // Link is a voter's connection to another seat.
 type Link struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +449,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +461,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +474,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Link) GetSeat() string {
@@ -435,7 +596,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +608,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +621,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Histogram) GetBoundsMs() []float64 {
@@ -488,7 +649,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\x8b\x04\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\xa8\x05\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -507,7 +668,20 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\async_ms\x18\r \x01(\x01R\x06syncMs\x12#\n" +
 	"\rbacklog_bytes\x18\x0e \x01(\x04R\fbacklogBytes\x12\x14\n" +
 	"\x05syncs\x18! \x01(\x04R\x05syncs\x12,\n" +
-	"\x06notary\x18\" \x01(\v2\x14.tally.v1.NotaryLinkR\x06notary\"\xda\x03\n" +
+	"\x06notary\x18\" \x01(\v2\x14.tally.v1.NotaryLinkR\x06notary\x12.\n" +
+	"\x06stages\x18# \x03(\v2\x16.tally.v1.StageLatencyR\x06stages\x12/\n" +
+	"\x06recent\x18$ \x01(\v2\x17.tally.v1.RecentLatencyR\x06recent\x12\x1c\n" +
+	"\n" +
+	"held_up_ms\x18( \x01(\x01R\bheldUpMs\x12\x1c\n" +
+	"\tfaltering\x18) \x01(\bR\tfaltering\"\xa6\x01\n" +
+	"\rRecentLatency\x12\x15\n" +
+	"\x06p99_ms\x18\x01 \x01(\x01R\x05p99Ms\x12#\n" +
+	"\rlargest_stage\x18\x02 \x01(\tR\flargestStage\x12/\n" +
+	"\x14largest_stage_p99_ms\x18\x03 \x01(\x01R\x11largestStageP99Ms\x12(\n" +
+	"\x10processor_p99_ms\x18\x04 \x01(\x01R\x0eprocessorP99Ms\"S\n" +
+	"\fStageLatency\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12-\n" +
+	"\alatency\x18\x02 \x01(\v2\x13.tally.v1.HistogramR\alatency\"\xda\x03\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\tR\x04seat\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\"\n" +
@@ -550,24 +724,29 @@ func file_tally_v1_status_voter_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_status_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_status_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tally_v1_status_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tally_v1_status_voter_proto_goTypes = []any{
-	(VoterState)(0),     // 0: tally.v1.VoterState
-	(*VoterStatus)(nil), // 1: tally.v1.VoterStatus
-	(*Link)(nil),        // 2: tally.v1.Link
-	(*Histogram)(nil),   // 3: tally.v1.Histogram
-	(*NotaryLink)(nil),  // 4: tally.v1.NotaryLink
+	(VoterState)(0),       // 0: tally.v1.VoterState
+	(*VoterStatus)(nil),   // 1: tally.v1.VoterStatus
+	(*RecentLatency)(nil), // 2: tally.v1.RecentLatency
+	(*StageLatency)(nil),  // 3: tally.v1.StageLatency
+	(*Link)(nil),          // 4: tally.v1.Link
+	(*Histogram)(nil),     // 5: tally.v1.Histogram
+	(*NotaryLink)(nil),    // 6: tally.v1.NotaryLink
 }
 var file_tally_v1_status_voter_proto_depIdxs = []int32{
 	0, // 0: tally.v1.VoterStatus.state:type_name -> tally.v1.VoterState
-	2, // 1: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
-	3, // 2: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
-	4, // 3: tally.v1.VoterStatus.notary:type_name -> tally.v1.NotaryLink
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
+	5, // 2: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
+	6, // 3: tally.v1.VoterStatus.notary:type_name -> tally.v1.NotaryLink
+	3, // 4: tally.v1.VoterStatus.stages:type_name -> tally.v1.StageLatency
+	2, // 5: tally.v1.VoterStatus.recent:type_name -> tally.v1.RecentLatency
+	5, // 6: tally.v1.StageLatency.latency:type_name -> tally.v1.Histogram
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_voter_proto_init() }
@@ -582,7 +761,7 @@ func file_tally_v1_status_voter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_status_voter_proto_rawDesc), len(file_tally_v1_status_voter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -199,7 +199,9 @@ type SubmitStreamRequest struct {
 	ConfirmExpected bool `protobuf:"varint,5,opt,name=confirm_expected,json=confirmExpected,proto3" json:"confirm_expected,omitempty"`
 	// If not zero, the commands belong to a series, in which none should overtake another. Once the voter has refused one that may be
 	// sent again, it refuses the later ones as full. Change the number only when no command of the stream is unanswered.
-	Series        uint64 `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
+	Series uint64 `protobuf:"varint,6,opt,name=series,proto3" json:"series,omitempty"`
+	// Lets the voter use joint_proof, for the rest of the stream.
+	JointProofs   bool `protobuf:"varint,7,opt,name=joint_proofs,json=jointProofs,proto3" json:"joint_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *SubmitStreamRequest) GetSeries() uint64 {
 	return 0
 }
 
+func (x *SubmitStreamRequest) GetJointProofs() bool {
+	if x != nil {
+		return x.JointProofs
+	}
+	return false
+}
+
 type SubmitStreamResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
@@ -284,7 +293,8 @@ type SubmitStreamResponse struct {
 	Pong        bool   `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Membership changes in binary form, oldest first.
 	Handovers [][]byte `protobuf:"bytes,4,rep,name=handovers,proto3" json:"handovers,omitempty"`
-	// The leader's place in the membership, counting from 1, or 0 if this voter knows of none.
+	// The leader's place in the membership, counting from 1, or 0 if this voter knows of none
+	// or is too busy for the second receipts of a detour.
 	Leader uint32 `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	// How many commands the stream should have unanswered at most, from now on. Zero means that this voter cannot
 	// save commands now; it says so when it can again. Commands beyond the credit may be refused as full.
@@ -293,7 +303,13 @@ type SubmitStreamResponse struct {
 	Receiving     bool            `protobuf:"varint,7,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	Confirmations []*Confirmation `protobuf:"bytes,8,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
 	// The attestation of those confirmations, in binary form.
-	Attestation   []byte `protobuf:"bytes,9,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	Attestation []byte `protobuf:"bytes,9,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	// Proves all the saved outcomes that have no proof of their own, whose indexes never fall. It holds the roots of the
+	// largest subtrees that have none of those entries, from left to right and end to end. Only a stream that asks for it gets one.
+	JointProof []byte `protobuf:"bytes,10,opt,name=joint_proof,json=jointProof,proto3" json:"joint_proof,omitempty"`
+	// This voter's host keeps holding it up, and the leader's does not. The slowest commands are then saved sooner
+	// if they are sent to the leader, and the other voters are told to expect them.
+	Faltering     bool `protobuf:"varint,11,opt,name=faltering,proto3" json:"faltering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +405,20 @@ func (x *SubmitStreamResponse) GetAttestation() []byte {
 		return x.Attestation
 	}
 	return nil
+}
+
+func (x *SubmitStreamResponse) GetJointProof() []byte {
+	if x != nil {
+		return x.JointProof
+	}
+	return nil
+}
+
+func (x *SubmitStreamResponse) GetFaltering() bool {
+	if x != nil {
+		return x.Faltering
+	}
+	return false
 }
 
 // Confirmation proves that two voters agree on the result in an earlier Outcome of the stream.
@@ -489,7 +519,7 @@ type Outcome struct {
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	Index  uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	Result []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	// The inclusion proof's hashes, end to end.
+	// The inclusion proof's hashes, end to end. Empty if the response's joint_proof stands for it.
 	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The sequence counts the stream's expected leaves, and not its commands.
 	Expected bool `protobuf:"varint,7,opt,name=expected,proto3" json:"expected,omitempty"`
@@ -598,14 +628,15 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"attachment\x12\x16\n" +
 	"\x06opaque\x18\x04 \x01(\bR\x06opaque\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x18\n" +
-	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"\xc9\x01\n" +
+	"\aconfirm\x18\x06 \x01(\bR\aconfirm\"\xec\x01\n" +
 	"\x13SubmitStreamRequest\x12-\n" +
 	"\bcommands\x18\x01 \x03(\v2\x11.tally.v1.CommandR\bcommands\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06expect\x18\x04 \x03(\fR\x06expect\x12)\n" +
 	"\x10confirm_expected\x18\x05 \x01(\bR\x0fconfirmExpected\x12\x16\n" +
-	"\x06series\x18\x06 \x01(\x04R\x06series\"\xd7\x02\n" +
+	"\x06series\x18\x06 \x01(\x04R\x06series\x12!\n" +
+	"\fjoint_proofs\x18\a \x01(\bR\vjointProofs\"\x96\x03\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
@@ -615,7 +646,11 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\x06credit\x18\x06 \x01(\rH\x00R\x06credit\x88\x01\x01\x12\x1c\n" +
 	"\treceiving\x18\a \x01(\bR\treceiving\x12<\n" +
 	"\rconfirmations\x18\b \x03(\v2\x16.tally.v1.ConfirmationR\rconfirmations\x12 \n" +
-	"\vattestation\x18\t \x01(\fR\vattestationB\t\n" +
+	"\vattestation\x18\t \x01(\fR\vattestation\x12\x1f\n" +
+	"\vjoint_proof\x18\n" +
+	" \x01(\fR\n" +
+	"jointProof\x12\x1c\n" +
+	"\tfaltering\x18\v \x01(\bR\tfalteringB\t\n" +
 	"\a_credit\"\x9a\x01\n" +
 	"\fConfirmation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +

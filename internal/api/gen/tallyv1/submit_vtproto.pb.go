@@ -131,6 +131,16 @@ func (m *SubmitStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.JointProofs {
+		i--
+		if m.JointProofs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Series != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Series))
 		i--
@@ -214,6 +224,23 @@ func (m *SubmitStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Faltering {
+		i--
+		if m.Faltering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if len(m.JointProof) > 0 {
+		i -= len(m.JointProof)
+		copy(dAtA[i:], m.JointProof)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.JointProof)))
+		i--
+		dAtA[i] = 0x52
 	}
 	if len(m.Attestation) > 0 {
 		i -= len(m.Attestation)
@@ -525,12 +552,14 @@ func (m *SubmitStreamResponse) ResetVT() {
 		}
 		f3 := m.Confirmations[:0]
 		f4 := m.Attestation[:0]
+		f5 := m.JointProof[:0]
 		m.Reset()
 		m.Outcomes = f0
 		m.Certificate = f1
 		m.Handovers = f2
 		m.Confirmations = f3
 		m.Attestation = f4
+		m.JointProof = f5
 	}
 }
 func (m *SubmitStreamResponse) ReturnToVTPool() {
@@ -628,6 +657,9 @@ func (m *SubmitStreamRequest) SizeVT() (n int) {
 	if m.Series != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Series))
 	}
+	if m.JointProofs {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -675,6 +707,13 @@ func (m *SubmitStreamResponse) SizeVT() (n int) {
 	l = len(m.Attestation)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.JointProof)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Faltering {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1126,6 +1165,26 @@ func (m *SubmitStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JointProofs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JointProofs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1431,6 +1490,57 @@ func (m *SubmitStreamResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Attestation = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JointProof", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.JointProof = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Faltering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Faltering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

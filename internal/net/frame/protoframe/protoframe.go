@@ -13,11 +13,8 @@ import (
 	"tally/internal/net/frame"
 )
 
-// keptBuffer is the most memory that an idle Messages holds on to.
-const keptBuffer = 64 << 10
-
-// outgoing is shared by all connections, so that a message is written in memory that is still in the processor's cache.
-var outgoing = sync.Pool{New: func() any { return new([]byte) }}
+// buffers are shared by all connections, so that a message lies in memory that is still in the processor's cache.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Messages is one end of a connection. One goroutine may send while another receives.
 type Messages[Out proto.Message, In any, InPointer interface {
@@ -28,21 +25,40 @@ type Messages[Out proto.Message, In any, InPointer interface {
 	// Limit is the largest frame to receive.
 	Limit int
 
-	in []byte
+	header [frame.HeaderSize]byte
+	in     *[]byte // the last message's
 }
 
 // Send writes a message with one call to Write.
 func (m *Messages[Out, In, InPointer]) Send(message Out) error {
-	const header = 4
-	out := outgoing.Get().(*[]byte)
-	defer outgoing.Put(out)
-	framed, err := marshal(append((*out)[:0], make([]byte, header)...), message)
-	if err != nil {
-		return err
+	out := buffers.Get().(*[]byte)
+	defer buffers.Put(out)
+	err := encode(out, message)
+	if err == nil {
+		_, err = m.Conn.Write(*out)
 	}
-	*out = framed
-	binary.BigEndian.PutUint32(framed, uint32(len(framed)-header))
-	_, err = m.Conn.Write(framed)
+	return err
+}
+
+// offerer is a connection that can be written without waiting, as a transport's can.
+type offerer interface{ Offer(p []byte) bool }
+
+// Offer is Send through the connection's Offer, which it must have. Unless all has gone, the next Write sends the rest.
+func (m *Messages[Out, In, InPointer]) Offer(message Out) (gone bool, err error) {
+	out := buffers.Get().(*[]byte)
+	defer buffers.Put(out)
+	err = encode(out, message)
+	return err == nil && m.Conn.(offerer).Offer(*out), err
+}
+
+// encode replaces what out holds by a message's frame.
+func encode(out *[]byte, message proto.Message) error {
+	const header = 4
+	framed, err := marshal(append((*out)[:0], make([]byte, header)...), message)
+	if err == nil {
+		binary.BigEndian.PutUint32(framed, uint32(len(framed)-header))
+		*out = framed
+	}
 	return err
 }
 
@@ -75,9 +91,15 @@ func (m *Messages[Out, In, InPointer]) Receive() (*In, error) {
 
 // ReceiveRaw is Receive without the decoding. Its bytes are good until the next call of either.
 func (m *Messages[Out, In, InPointer]) ReceiveRaw() ([]byte, error) {
-	raw, err := frame.Read(m.Conn, m.in, m.Limit)
-	if err == nil && cap(raw) <= keptBuffer {
-		m.in = raw
+	if m.in != nil {
+		buffers.Put(m.in)
+		m.in = nil
 	}
-	return raw, err
+	n, err := frame.ReadLength(m.Conn, &m.header, m.Limit)
+	if err != nil {
+		return nil, err
+	}
+	m.in = buffers.Get().(*[]byte)
+	*m.in, err = frame.ReadBody(m.Conn, *m.in, n)
+	return *m.in, err
 }

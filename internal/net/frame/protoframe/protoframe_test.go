@@ -11,7 +11,7 @@ type blobs = Messages[*wrapperspb.BytesValue, wrapperspb.BytesValue, *wrapperspb
 
 func FuzzMessages(f *testing.F) {
 	f.Add([]byte("one"), []byte("\x00\x00\x00\x02\x0a\x00"))
-	f.Add(make([]byte, keptBuffer), []byte("\xff\xff\xff\xff"))
+	f.Add(make([]byte, 64<<10), []byte("\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, value, junk []byte) {
 		var conn bytes.Buffer
 		m := blobs{Conn: &conn, Limit: len(value) + 16}

@@ -46,7 +46,8 @@ type control struct {
 
 	cut         cut
 	round       round
-	clearRounds int // in a row, with a full window and no queue
+	clearRounds int           // in a row, with a full window and no queue
+	floor       time.Duration // the shortest queue since the last slowdown
 	excess      float64
 	background  background
 	delivered   delivery
@@ -58,10 +59,17 @@ type round struct {
 	packets, runs  int // that may have met congestion
 	full           bool
 	shortest, peak time.Duration // of the queue
+	fall           time.Duration // the most that it has shrunk by
 }
 
 // over says whether the ack of a packet ends the round.
 func (r round) over(now, sent time.Duration) bool { return sent > r.start && now-r.start >= ackBusy }
+
+// erratic reports a wait that has fallen by more within the round than it has risen from a floor.
+// A queue that a growing window fills only gets longer, so this one is the path's jitter.
+func (r round) erratic(floor time.Duration) bool {
+	return r.fall >= queued/2 && r.shortest-floor < r.fall
+}
 
 // outcome is what one ack, or one timeout, has shown.
 type outcome struct {
@@ -101,6 +109,7 @@ func (c *control) judge(now time.Duration, o outcome, t *trips) bool {
 	}
 	r, queue, packets := &c.round, t.queue(), o.acked+o.lost
 	r.shortest, r.peak = min(r.shortest, queue), max(r.peak, queue)
+	r.fall = max(r.fall, r.peak-queue)
 	pressing := now-c.pressedAt < 2*t.smooth+ackBusy && (c.calm || c.window > 1.05*c.cut.keep*c.limit)
 	switch {
 	case queue < queued && !pressing:
@@ -132,7 +141,7 @@ func (c *control) slow(now time.Duration, t *trips) {
 		c.background.fade(max(c.background.packets/4, leastBackground))
 	}
 	c.settle()
-	c.calm, c.slowedAt, c.clearRounds, c.excess = false, now, 0, 0
+	c.calm, c.slowedAt, c.clearRounds, c.excess, c.floor = false, now, 0, 0, Never
 	c.round = round{start: now, shortest: Never}
 }
 
@@ -165,20 +174,21 @@ func (c *control) endRound(now time.Duration, t *trips) {
 	r := c.round
 	c.round = round{start: now, shortest: Never}
 	c.delivered.age()
+	c.floor = min(c.floor, r.shortest)
 	wary := now-c.slowedAt < waryFor && c.window > 0.93*c.limit
 	switch {
 	case c.calm:
 		t.jitter.presume(t)
 	case r.full && c.cut.blind && now-c.slowedAt < blindFor:
 		c.window += max((0.95*c.limit-c.window)*min((now-r.start).Seconds(), 1), ethernetPacket/2)
-	case r.full && r.peak < queued/2 && !wary:
+	case r.full && (r.peak < queued/2 || r.erratic(c.floor)) && !wary:
 		// Nobody fills the link, so the growth gathers speed.
 		c.clearRounds++
 		c.window += max(c.window*min(math.Ldexp(1.0/256, min(c.clearRounds, 8)), 0.25), ethernetPacket)
 	case r.full:
 		c.clearRounds = 0
 		c.window += ethernetPacket
-	case now-max(c.slowedAt, c.pressedAt) > calmAfter && now-c.relaxedAt > calmAfter/4 && r.shortest < queued:
+	case now-max(c.slowedAt, c.pressedAt) > calmAfter && now-c.relaxedAt > calmAfter/4 && (r.shortest < queued || r.erratic(c.floor)):
 		// A limit that is no longer met is forgotten by degrees.
 		c.relaxedAt = now
 		c.window *= 1.5

@@ -80,7 +80,16 @@ func (e *Engine) Write(p []byte) { e.sender.stream.write(p) }
 func (e *Engine) Readable() int { return e.receiver.readable() }
 
 // Read takes bytes that have arrived in order. It reports whether the peer is waiting to hear of the room that it made.
-func (e *Engine) Read(p []byte) (n int, flush bool) { return e.receiver.read(p) }
+func (e *Engine) Read(p []byte) (n int, flush bool) {
+	n = e.Peek(0, p)
+	return n, e.Skip(n)
+}
+
+// Peek copies bytes that Read would give, from an offset that is at most Readable.
+func (e *Engine) Peek(offset int, p []byte) int { return e.receiver.peek(offset, p) }
+
+// Skip is a Read of n bytes that have been peeked at.
+func (e *Engine) Skip(n int) (flush bool) { return e.receiver.skip(n) }
 
 // Receive takes a packet that reached the host at a time, and overwrites it. If the packet is authentic
 // and the newest of its kind, Receive returns its flow, whose address is now wherever the packet came from.

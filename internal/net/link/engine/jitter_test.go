@@ -58,3 +58,23 @@ func TestAQueueIsSeenAgainOnceAJitteryPathNarrows(t *testing.T) {
 		t.Errorf("%v still passes for jitter, and %.0f%% is used", allowed, 100*used)
 	}
 }
+
+// For half a second something else takes most of the path, as a herd of learners does.
+func TestAJitteryPathIsSoonUsedAgainAfterItWasCrowded(t *testing.T) {
+	for _, jitter := range []time.Duration{4 * ms, 8 * ms, 20 * ms} {
+		t.Run(jitter.String(), func(t *testing.T) {
+			w, a := ready(t, path{trip: 22 * ms, jitter: jitter, mtu: 60000})
+			a.vote(voterRate, 7*time.Second)
+			w.run(time.Second)
+			a.out.rate, a.out.queue = 3e6, 50*ms
+			w.run(500 * ms)
+			a.out.rate = 0
+			w.run(4 * time.Second)
+			a.delays = nil
+			w.run(2 * time.Second)
+			if a.counts.Slowdowns == 0 || a.delay(1) > jitter+10*ms {
+				t.Errorf("after %d slowdowns and four seconds, a write still took %v", a.counts.Slowdowns, a.delay(1))
+			}
+		})
+	}
+}

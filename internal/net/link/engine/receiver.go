@@ -48,17 +48,20 @@ type receiver struct {
 
 func (r *receiver) readable() int { return int(r.stream.end - r.readTo) }
 
-func (r *receiver) read(p []byte) (n int, flush bool) {
-	head, tail := r.stream.span(r.readTo, min(len(p), r.readable()))
-	n = copy(p, head)
-	n += copy(p[n:], tail)
+func (r *receiver) peek(offset int, p []byte) int {
+	head, tail := r.stream.span(r.readTo+uint64(offset), min(len(p), r.readable()-offset))
+	n := copy(p, head)
+	return n + copy(p[n:], tail)
+}
+
+func (r *receiver) skip(n int) (flush bool) {
 	r.readTo += uint64(n)
 	r.forget()
 	flush = n > 0 && r.readTo+uint64(r.buffer) > r.limit+uint64(r.buffer/4)
 	if flush {
 		r.ackDue = 0
 	}
-	return n, flush
+	return flush
 }
 
 // forget drops what is read and too old for a repair to cover.

@@ -54,6 +54,9 @@ function showPlots({ samples, surveyed_ms: now }) {
 const lagCell = (node) =>
   html('span', { class: `key ${lagOf(node)}` }, node.state === 'unreachable' ? 'no answer' : node.state === 'waiting' ? 'not ready' : duration(node.staleness_ms));
 
+const slowCell = (slow) =>
+  html('div', { class: 'bad' }, `${slow.largest_stage} ${duration(slow.largest_stage_p99_ms)}, processor ${duration(slow.processor_p99_ms)}`);
+
 function showVoters({ cluster, samples }) {
   const rows = [...cluster.voters, ...cluster.unseated].map((node) => {
     const latency = samples.at(-1)?.by_seat[node.seat];
@@ -66,7 +69,7 @@ function showVoters({ cluster, samples }) {
       node.generation ?? '–',
       node.state === 'unreachable' ? '–' : count(node.verified_index),
       lagCell(node),
-      latency ? `${duration(latency.p50)} / ${duration(latency.p99)}` : '–',
+      html('span', {}, latency ? `${duration(latency.p50)} / ${duration(latency.p99)}` : '–', node.slow ? slowCell(node.slow) : ''),
       Object.entries(node.round_trips_ms ?? {}).map(([seat, ms]) => `${seat} ${ms.toFixed(1)} ms`).join(', ') || '–',
       notary ? html('span', { class: notary.detail ? 'bad' : '', title: notary.detail ?? '' }, `${notary.name}: ${notary.state}`) : '–',
     ];

@@ -34,6 +34,7 @@ func (f *facts) oneEntry(v *Verdict) {
 }
 
 func (f *facts) neverShrinks(v *Verdict) {
+	f.branchesNeverShrink(v)
 	byLearner := map[string][]*record.Call{}
 	for _, c := range f.reads {
 		if c.Node.Learner {

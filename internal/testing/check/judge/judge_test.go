@@ -165,6 +165,14 @@ func (s sample) sentBefore(line record.FileLine) {
 }
 
 var fileBreaches = []breach{
+	{"P5 balances", "an account left out", func(s sample) {
+		c := s.last(record.ListAccounts, ofAdmin)
+		c.Answer.Accounts = c.Answer.Accounts[1:]
+	}},
+	{"P5 balances", "an invented posting", func(s sample) {
+		c := s.last(record.Tail, hasEntry)
+		c.Request.Postings, c.Answer.Entries[0].Postings = true, append(c.Answer.Entries[0].Postings, record.Posting{Amount: 1})
+	}},
 	{"no line", "a line booked again", func(s sample) { s.Log = append(s.Log, *s.paidLine()) }},
 	{"no line", "both versions of an edited line", func(s sample) { s.sentBefore(s.payVersion()) }},
 	{"no line", "a payment that is in no file", func(s sample) { s.payVersion() }},

@@ -94,6 +94,9 @@ func (f *facts) stateHashes(v *Verdict) {
 }
 
 func (f *facts) accounts(v *Verdict) {
+	f.branchAccounts(v)
+	f.listings(v)
+	f.postings(v)
 	for _, c := range f.reads {
 		if c.Method != record.GetBalance && c.Method != record.GetHistory {
 			continue
@@ -110,6 +113,9 @@ func (f *facts) accounts(v *Verdict) {
 func (f *facts) history(v *Verdict, c *record.Call) {
 	number, size := c.Request.Account, c.Answer.Verified.Index
 	all := f.ledger.History(number, size)
+	if c.Request.Start > 0 {
+		all = f.ledger.History(number, min(size, c.Request.Start+1))
+	}
 	page := all[max(0, len(all)-c.Request.Limit):]
 	slices.Reverse(page)
 	if !slices.EqualFunc(c.Answer.Entries, page, func(e record.Entry, index uint64) bool { return e.Index == index }) {
@@ -124,6 +130,7 @@ func (f *facts) history(v *Verdict, c *record.Call) {
 }
 
 func (f *facts) provedBalances(v *Verdict) {
+	f.ownersChains(v)
 	for _, c := range f.reads {
 		state := c.Answer.State
 		if c.Method == record.GetBalance && c.Request.Wait {

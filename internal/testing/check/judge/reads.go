@@ -33,7 +33,7 @@ func (f *facts) fitsIndex(v *Verdict) {
 	for _, c := range f.reads {
 		at := c.Answer.Verified
 		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
-		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate}, c.Method) {
+		if !slices.Contains([]string{record.GetBalance, record.GetHold, record.GetMandate, record.ListAccounts}, c.Method) {
 			tail := f.tails[c.Answer.Certificate]
 			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
 			// A proved history may have a later certificate only if its state ends inside a block.
@@ -108,10 +108,17 @@ func (f *facts) privacy(v *Verdict) {
 			continue
 		}
 		account, e := c.Answer.Account, c.Answer.Entry
-		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller), "%s was shown %+v %+v", c.Caller, account, e)
+		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller || f.inOwnHistory(*e, c.Caller)), "%s was shown %+v %+v", c.Caller, account, e)
 		for _, e := range c.Answer.Entries {
 			command, _ := spec.Decode(e.Command)
 			v.of(c, command.Op != spec.OpLegs || e.Submitter == c.Caller, "%s was shown the legs of entry %d", c.Caller, e.Index)
 		}
 	}
+}
+
+// inOwnHistory reports whether an entry has touched one of an owner's accounts, and is not hidden from that owner.
+func (f *facts) inOwnHistory(e record.Entry, owner string) bool {
+	// A successor may have another entry at that index, and a stuck schedule may not have read its log that far.
+	unknown := f.founding != 0 || f.Stuck != "" && e.Index >= uint64(len(f.Log))
+	return !spec.Hidden(e, owner) && (unknown || f.ledger.Touched(owner, e.Index))
 }

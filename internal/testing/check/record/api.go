@@ -14,6 +14,7 @@ const (
 	ProveResult      = "LogService/ProveResult"
 	Tail             = "LogService/Tail"
 	GetBalance       = "LedgerService/GetBalance"
+	ListAccounts     = "LedgerService/ListAccounts"
 	GetHistory       = "LedgerService/GetHistory"
 	Barrier          = "LogService/Barrier"
 	FindReference    = "LedgerService/FindReference"
@@ -31,6 +32,8 @@ const (
 	KindCheckpoint = "KIND_CHECKPOINT"
 	KindStateHash  = "KIND_STATE_HASH"
 	KindFacts      = "KIND_FACTS"
+	KindSearch     = "KIND_SEARCH"
+	KindRun        = "KIND_RUN"
 )
 
 // MaxCommand is the most bytes in a command and its attachment.
@@ -45,6 +48,7 @@ type Request struct {
 	Index       uint64    `json:"index,omitempty"`
 	Account     uint64    `json:"account,omitempty"`
 	Limit       int       `json:"limit,omitempty"`
+	Start       uint64    `json:"start,omitempty"`
 	OldSize     uint64    `json:"oldSize,omitempty"`
 	AfterEpoch  uint64    `json:"afterEpoch,omitempty"`
 	From        uint64    `json:"from,omitempty"`
@@ -54,6 +58,7 @@ type Request struct {
 
 	// The last release knows none of these.
 	Unproved      bool      `json:"unproved,omitempty"`
+	Postings      bool      `json:"postings,omitempty"`
 	Prove         bool      `json:"prove,omitempty"`
 	Wait          bool      `json:"wait,omitempty"`
 	ProveResults  bool      `json:"proveResults,omitempty"`
@@ -103,11 +108,13 @@ type Answer struct {
 	Entry       *Entry     `json:"entry,omitempty"`
 	Entries     []Entry    `json:"entries,omitempty"`
 	First       uint64     `json:"first,string,omitempty"`
+	Next        uint64     `json:"next,string,omitempty"`
 	Final       bool       `json:"final,omitempty"`
 	OldRoot     []byte     `json:"oldRoot,omitempty"`
 	Proof       [][]byte   `json:"proof,omitempty"`
 	Handovers   [][]byte   `json:"handovers,omitempty"`
 	Account     *Account   `json:"account,omitempty"`
+	Accounts    []Account  `json:"accounts,omitempty"`
 	State       *State     `json:"state,omitempty"`
 	Node        *Status    `json:"node,omitempty"`
 	Rows        []Row      `json:"rows,omitempty"`
@@ -137,18 +144,29 @@ type Verified struct {
 
 // Entry is one element of the log.
 type Entry struct {
-	Index          uint64   `json:"index,string"`
-	ID             string   `json:"id"`
-	Kind           string   `json:"kind"`
-	Submitter      string   `json:"submitter,omitempty"`
-	Command        []byte   `json:"command,omitempty"`
-	Attachment     []byte   `json:"attachment,omitempty"`
-	AttachmentSize uint32   `json:"attachmentSize,omitempty"`
-	AttachmentHash []byte   `json:"attachmentHash,omitempty"`
-	Result         []byte   `json:"result,omitempty"`
-	Proof          [][]byte `json:"proof,omitempty"`
-	ResultProof    [][]byte `json:"resultProof,omitempty"`
-	Stamp          *Stamp   `json:"stamp,omitempty"`
+	Index          uint64    `json:"index,string"`
+	ID             string    `json:"id"`
+	Kind           string    `json:"kind"`
+	Submitter      string    `json:"submitter,omitempty"`
+	Command        []byte    `json:"command,omitempty"`
+	Attachment     []byte    `json:"attachment,omitempty"`
+	AttachmentSize uint32    `json:"attachmentSize,omitempty"`
+	AttachmentHash []byte    `json:"attachmentHash,omitempty"`
+	Result         []byte    `json:"result,omitempty"`
+	Proof          [][]byte  `json:"proof,omitempty"`
+	ResultProof    [][]byte  `json:"resultProof,omitempty"`
+	Stamp          *Stamp    `json:"stamp,omitempty"`
+	Postings       []Posting `json:"postings,omitempty"`
+}
+
+// Posting is one account's side of a payment.
+type Posting struct {
+	Account uint64 `json:"account,string"`
+	More    uint32 `json:"more,omitempty"`
+	Amount  int64  `json:"amount,string"`
+	Asset   string `json:"asset,omitempty"`
+	Balance *int64 `json:"balance,string,omitempty"`
+	Held    int64  `json:"held,string,omitempty"`
 }
 
 // Stamp is the rest of a result's leaf, from the switch on.

@@ -101,35 +101,46 @@ func (c *Client) post(ctx context.Context, node Target, method, contentType stri
 
 // Tail hands each message of a stream to take, until the stream ends. It returns the next index that is due.
 func (c *Client) Tail(ctx context.Context, node Target, request Request, take func(*Call)) (uint64, error) {
+	start := Now()
+	err := c.stream(ctx, node, Tail, request, func(message []byte) error {
+		call := &Call{Node: node, Caller: c.Name, Method: Tail, Request: request, Start: start, End: Now()}
+		if err := json.Unmarshal(message, &call.Answer); err != nil {
+			return err
+		}
+		take(call)
+		request.From += uint64(len(call.Answer.Entries))
+		return nil
+	})
+	return request.From, err
+}
+
+// stream returns why it has ended.
+func (c *Client) stream(ctx context.Context, node Target, method string, request Request, take func(message []byte) error) error {
 	body, err := json.Marshal(request)
 	if err != nil {
-		return request.From, err
+		return err
 	}
-	start := Now()
 	// A streamed message is a flag byte, a four-byte length, and JSON. Flag 2 marks the last.
 	envelope := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(body))), body...)
-	response, err := c.post(ctx, node, Tail, "application/connect+json", envelope)
+	response, err := c.post(ctx, node, method, "application/connect+json", envelope)
 	if err != nil {
-		return request.From, err
+		return err
 	}
 	defer response.Body.Close()
 	for {
 		var head [5]byte
 		if _, err := io.ReadFull(response.Body, head[:]); err != nil {
-			return request.From, err
+			return err
 		}
 		message := make([]byte, min(binary.BigEndian.Uint32(head[1:]), maxMessage))
 		if _, err := io.ReadFull(response.Body, message); err != nil {
-			return request.From, err
+			return err
 		}
 		if head[0]&2 != 0 {
-			return request.From, fmt.Errorf("the tail of %s ended at %d: %s", node.Name, request.From, message)
+			return fmt.Errorf("the stream of %s ended: %s", node.Name, message)
 		}
-		call := &Call{Node: node, Caller: c.Name, Method: Tail, Request: request, Start: start, End: Now()}
-		if err := json.Unmarshal(message, &call.Answer); err != nil {
-			return request.From, err
+		if err := take(message); err != nil {
+			return err
 		}
-		take(call)
-		request.From += uint64(len(call.Answer.Entries))
 	}
 }

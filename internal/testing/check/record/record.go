@@ -27,6 +27,7 @@ type Target struct {
 	Address string `json:"-"`
 	Learner bool   `json:",omitempty"`
 	Thin    bool   `json:",omitempty"`
+	Owner   string `json:",omitempty"` // of a branch
 }
 
 // Call is one request with its answer. Each message of a tail is a call of its own, which
@@ -133,6 +134,8 @@ type Record struct {
 	Ledger    uint64 // the version that must be in force at the end
 	Genesis   json.RawMessage
 	Calls     []*Call
+	BranchCalls []*Call
+	Streams []Stream
 	FileRuns  []FileRun
 	Faults    map[string]int
 	Steps     map[string]int // that the operator took

@@ -154,6 +154,7 @@ func (r *Rig) Succeed(ctx context.Context) error {
 		disaster.Sealed, disaster.Certified, disaster.Waived = sealed, report.Founded.Certified, waived
 	})
 	r.record.Step("successor")
+	r.restartBranches()
 	r.mu.Lock()
 	r.backups, r.scrapped = nil, len(r.nodes)
 	r.mu.Unlock()

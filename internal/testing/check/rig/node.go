@@ -25,6 +25,7 @@ type node struct {
 	notary        bool
 	prunes        bool
 	folder, marks string
+	proxy         string // of a branch
 	host          *network.Host
 	disk          tracedisk.Control
 
@@ -60,7 +61,9 @@ func (r *Rig) start(n *node) {
 	} else if n.notary {
 		args[0] = "notary"
 	}
-	if r.hasSwitches(n) {
+	if n.Owner != "" {
+		args = r.branchArguments(n)
+	} else if r.hasSwitches(n) {
 		args = append(args, "--lab-disk", n.disk.Dir, "--lab-lie", n.lieFile())
 	}
 	n.service.Args, n.up = args, true

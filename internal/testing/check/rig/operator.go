@@ -275,5 +275,9 @@ func (r *Rig) Bulk(ctx context.Context, contents []byte, flags ...string) (exit 
 
 // LowerBounds makes the ledger's limits small enough for the load to reach them.
 func (r *Rig) LowerBounds(ctx context.Context) error {
-	return r.insist(ctx, "bounds", "references=512", "holds=6", "mandates=8", "accounts=30", "ranges=4")
+	args := []string{"bounds", "holds=6", "mandates=8", "accounts=30", "ranges=4"}
+	if !r.plan.Runs {
+		args = append(args, "references=512")
+	}
+	return r.insist(ctx, args...)
 }

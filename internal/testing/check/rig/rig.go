@@ -46,9 +46,11 @@ type Plan struct {
 	Packets bool
 	// Notaries gives each voter one: from the start, or at the end of an upgrade.
 	Notaries bool
+	// Runs has the ledger keep old references on the voters' disks, where it would otherwise forget them within seconds.
+	Runs bool
 }
 
-// Rig is one cluster: three voters with any notaries, three full learners and a thin one.
+// Rig is one cluster: three voters with any notaries, three full learners, a thin one and two branches.
 type Rig struct {
 	Dir   string // holds the nodes' logs
 	Admin *record.Client
@@ -59,6 +61,7 @@ type Rig struct {
 	record          *record.Record
 	network         *network.Network
 	reservation     net.Listener
+	branches        []*node
 	background      sync.WaitGroup
 	stop            context.CancelFunc
 	census          census
@@ -101,7 +104,7 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	}
 	r.background.Go(func() {
 		for ctx.Err() == nil {
-			for _, n := range slices.Concat(r.present(), r.presentNotaries()) {
+			for _, n := range slices.Concat(r.present(), r.presentNotaries(), r.branches) {
 				r.supervise(n)
 			}
 			sleep(ctx, 100*time.Millisecond)
@@ -165,7 +168,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		return err
 	}
 	r.Admin, err = r.User("admin")
-	return err
+	return errors.Join(err, r.addBranches())
 }
 
 // newMachine puts a node whose folder exists on the network.
@@ -218,7 +221,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 func (r *Rig) Close() {
 	r.stop()
 	r.background.Wait()
-	for _, n := range slices.Concat(r.nodes, r.notaries) {
+	for _, n := range slices.Concat(r.nodes, r.notaries, r.branches) {
 		r.kill(n)
 		r.must(r.readLog(n))
 	}

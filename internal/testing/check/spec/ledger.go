@@ -107,6 +107,7 @@ type Ledger struct {
 	memory
 	payers     map[string]*payer
 	notesBegan uint64
+	chains map[string]past[link]
 
 	// Of the entry that is being applied:
 	index     uint64
@@ -114,14 +115,14 @@ type Ledger struct {
 	memoSize  int
 	idTime    int64
 	lines     []record.Line
-	entry     uint64 // with leg and done, the fields of its result
+	entry, ends uint64 // with leg and done, the fields of its result
 	leg, done uint32
 }
 
 // NewLedger returns an empty ledger under rules 1.
 func NewLedger(issuer string) *Ledger {
 	return &Ledger{
-		issuer: issuer, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
+		issuer: issuer, chains: map[string]past[link]{}, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
 		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
 	}
@@ -167,7 +168,7 @@ type Outcome struct {
 
 // Apply takes the next entry.
 func (l *Ledger) Apply(e record.Entry) (o Outcome) {
-	l.index, l.submitter, l.lines, l.entry, l.leg, l.done = e.Index, e.Submitter, nil, 0, 0, 0
+	l.index, l.submitter, l.lines, l.entry, l.leg, l.done, l.ends = e.Index, e.Submitter, nil, 0, 0, 0, 0
 	switch e.Kind {
 	case record.KindCommand:
 		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
@@ -191,6 +192,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 	if l.secret != nil {
 		o.Lines = slices.SortedFunc(slices.Values(l.lines), func(a, b record.Line) int { return cmp.Compare(a.Account, b.Account) })
 		o.Stamp = l.stamp(e, o.Lines)
+		l.extendChains(e, o)
 	}
 	return o
 }
@@ -226,7 +228,7 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 	switch {
 	case !c.Plain:
 		result := codec{out: []byte{2, byte(code)}}
-		result.fields(&l.entry, &l.leg, &l.done, new(uint64))
+		result.fields(&l.entry, &l.leg, &l.done, &l.ends)
 		return code, result.out
 	case code != OK:
 		return code, []byte{1, byte(cmp.Or(plainCodes[code], code))}

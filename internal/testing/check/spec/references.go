@@ -116,7 +116,7 @@ func (l *Ledger) remember(b *Booking) {
 		blocks = &own.blocks[1]
 	}
 	if len(*blocks) == 0 || len((*blocks)[len(*blocks)-1]) == blockSize {
-		if l.count >= l.blocksUnder("references") {
+		if l.count >= l.mostBlocks() {
 			loser := l.largest()
 			if own.size() > 0 && own.size()+1 >= loser.size() {
 				loser = own
@@ -128,6 +128,15 @@ func (l *Ledger) remember(b *Booking) {
 	}
 	last := &(*blocks)[len(*blocks)-1]
 	*last = append(*last, b)
+}
+
+// mostBlocks knows nothing of runs, searches or disks, since none of those may show in a result.
+// A bound that makes the ledger use them is one that no schedule reaches.
+func (l *Ledger) mostBlocks() uint64 {
+	if recent, set := l.bounds["recent_references"]; set && l.version >= 4 && l.bounds["references"] >= 2*recent {
+		return latest
+	}
+	return l.blocksUnder("references")
 }
 
 func (m *memory) largest() *namespace {
@@ -153,7 +162,7 @@ func (l *Ledger) forget(n *namespace) {
 }
 
 func (l *Ledger) forgetExcess() {
-	for forgotten := 0; forgotten < 64 && l.count > l.blocksUnder("references"); forgotten++ {
+	for forgotten := 0; forgotten < 64 && l.count > l.mostBlocks(); forgotten++ {
 		l.forget(l.largest())
 	}
 }

@@ -40,7 +40,7 @@ func (c *cursor) u64() uint64   { return be.Uint64(c.take(8)) }
 func (c *cursor) bytes() []byte { return c.take(int(c.u32())) }
 func (c *cursor) whole() bool   { return !c.short && len(c.rest) == 0 }
 
-var kinds = []string{"", record.KindCommand, record.KindOpaque, record.KindMembership, record.KindBarrier, record.KindCheckpoint, record.KindStateHash, record.KindFacts}
+var kinds = []string{"", record.KindCommand, record.KindOpaque, record.KindMembership, record.KindBarrier, record.KindCheckpoint, record.KindStateHash, record.KindFacts, record.KindSearch, record.KindRun}
 
 // Kind names a kind's number.
 func Kind(number uint64) string {

@@ -37,7 +37,7 @@ type facts struct {
 }
 
 // NewestVersion is the ledger's in a new cluster, and after an upgrade.
-const NewestVersion = 5
+const NewestVersion = 6
 
 // Version is the one that the log has put in force.
 func (l *Ledger) Version() uint64 { return l.version }
@@ -118,17 +118,38 @@ func LayoutHash(l *record.Layout) []byte {
 	return hash[:]
 }
 
+func checkRow(layout *record.Layout, row record.Row) error {
+	place := slices.IndexFunc(layout.Tables, func(t record.Table) bool { return t.Name == row.Table })
+	if place < 0 {
+		return fmt.Errorf("the layout has no table %q", row.Table)
+	}
+	table, path := layout.Tables[place], Hashes(slices.Collect(slices.Chunk(row.Path, 32)))
+	if err := tlog.CheckRecord(path, int64(table.Rows), Hash(table.Root), int64(row.Slot), tlog.RecordHash(slices.Concat(row.Salt, row.Row))); err != nil {
+		return fmt.Errorf("the row of %s: %w", row.Table, err)
+	}
+	return nil
+}
+
+// checkUnlisted fails unless a row of numbers shows that a number is not open.
+func checkUnlisted(number uint64, row []byte) error {
+	if len(row) != 512 || row[24] > 40 || number < be.Uint64(row) || number > be.Uint64(row[16:]) {
+		return errors.New("the list is of other numbers")
+	}
+	for i := range int(row[24]) {
+		listed, endsRun := be.Uint64(row[32+8*i:]), row[352+4*i] >= 0x80
+		if listed == number || endsRun && number < listed && number > be.Uint64(row[24+8*i:]) {
+			return errors.New("the list has the account")
+		}
+	}
+	return nil
+}
+
 // ProvedAccount is the account that the rows prove under a layout, or nil if they prove that it is not open.
 func ProvedAccount(number uint64, layout *record.Layout, rows []record.Row) (*record.Account, error) {
 	slots, fields := map[string]uint64{}, map[string]*cursor{}
 	for _, row := range rows {
-		place := slices.IndexFunc(layout.Tables, func(t record.Table) bool { return t.Name == row.Table })
-		if place < 0 {
-			return nil, fmt.Errorf("the layout has no table %q", row.Table)
-		}
-		table, path := layout.Tables[place], Hashes(slices.Collect(slices.Chunk(row.Path, 32)))
-		if err := tlog.CheckRecord(path, int64(table.Rows), Hash(table.Root), int64(row.Slot), tlog.RecordHash(slices.Concat(row.Salt, row.Row))); err != nil {
-			return nil, fmt.Errorf("the row of %s: %w", row.Table, err)
+		if err := checkRow(layout, row); err != nil {
+			return nil, err
 		}
 		slots[row.Table], fields[row.Table] = row.Slot+1, &cursor{rest: row.Row}
 	}
@@ -137,6 +158,9 @@ func ProvedAccount(number uint64, layout *record.Layout, rows []record.Row) (*re
 			return nil, errors.New("the gap is of other numbers")
 		}
 		return nil, nil
+	}
+	if list := fields["numbers"]; list != nil {
+		return nil, checkUnlisted(number, list.rest)
 	}
 	own, terms, extras := fields["accounts"], fields["terms"], fields["extras"]
 	if len(rows) == 0 && !slices.ContainsFunc(layout.Tables, func(t record.Table) bool { return t.Name == "accounts" }) {

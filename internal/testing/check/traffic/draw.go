@@ -96,13 +96,13 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 	case kind < 76:
 		c = spec.Command{Op: spec.OpMandate, Account: c.From, Name: anyOf("alice", "bob"), Number: anyOf(0, rand.Int64N(3000), rand.Int64N(3000))}
 	case kind < 82:
-		paid := t.referenced.any()
+		paid := anyOf(t.referenced, t.referenced, t.sampled).any()
 		c = spec.Command{Op: spec.OpReturn, Leg: paid.Leg, Number: 1 + rand.Int64N(1+max(paid.Amount, 0))}
 		if paid.user != nil {
 			c.Name, c.Earlier = paid.user.Name, *paid.Under
 		}
 	case kind < 88:
-		if again := anyOf(t.referenced, t.longAgo).any(); again.user != nil {
+		if again := t.anyBooked(); again.user != nil {
 			again.Amount += anyOf[int64](0, 0, 0, 1)
 			again.Payee = anyOf("", again.Payee)
 			return anyOf(again.user, again.user, again.user, user), again.Command
@@ -186,6 +186,15 @@ func drawControl() spec.Command {
 	)
 }
 
+// anyBooked gives a referenced command of any age, with its user of today. It needs mu.
+func (t *Traffic) anyBooked() sent {
+	s := anyOf(t.referenced, t.longAgo, t.sampled).any()
+	if s.user != nil {
+		s.user = t.users[s.user.Name]
+	}
+	return s
+}
+
 // note keeps a command that was booked, for later ones to refer to.
 func (t *Traffic) note(s sent) {
 	t.mu.Lock()
@@ -196,5 +205,8 @@ func (t *Traffic) note(s sent) {
 	if s.Under != nil {
 		t.referenced.add(s, 40)
 		t.longAgo.add(s, 1500)
+		if oneIn(20) { // few enough that each is sent again, and returned, several times
+			t.sampled.add(s, 1500)
+		}
 	}
 }

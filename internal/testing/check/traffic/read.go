@@ -31,6 +31,11 @@ func (t *Traffic) startReaders(ctx context.Context, node func() record.Target) {
 			t.readBalances(ctx, node())
 		}
 	})
+	t.running.Go(func() {
+		for pause(ctx, 500*time.Millisecond) {
+			t.callBy(ctx, anyOf(t.Admin, t.Alice).Client, node(), record.ListAccounts, record.Request{Limit: 60, Freshness: record.Freshness{Barrier: oneIn(2)}})
+		}
+	})
 	for _, fresh := range []bool{false, true} {
 		t.running.Go(func() {
 			for pause(ctx, 50*time.Millisecond) {
@@ -80,7 +85,7 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	r := record.Request{Freshness: record.Freshness{Barrier: fresh}}
-	switch hold, booked := t.holds.any(), anyOf(t.referenced, t.longAgo).any(); rand.IntN(7) {
+	switch hold, booked := t.holds.any(), t.anyBooked(); rand.IntN(7) {
 	case 0:
 		if fresh {
 			return t.Admin, record.Barrier, record.Request{Challenge: fmt.Appendf(nil, "%016x", rand.Uint64())}
@@ -116,7 +121,7 @@ func (t *Traffic) drawNewerRead(fresh bool) (*User, string, record.Request) {
 func (t *Traffic) follow(ctx context.Context, node record.Target) {
 	request := record.Request{Attachments: !node.Thin}
 	for pause(ctx, 50*time.Millisecond) {
-		request.Unproved = oneIn(2)
+		request.Unproved, request.Postings = oneIn(2), oneIn(2)
 		request.From, _ = t.Admin.Tail(ctx, node, request, t.Record.Add)
 	}
 }

@@ -19,6 +19,7 @@ import (
 type Nodes interface {
 	Voters() []record.Target
 	Learners() []record.Target
+	Branches() []record.Target
 	Returned() []record.Target // retired voters that run again
 	User(name string) (*record.Client, error)
 	LowerBounds(context.Context) error
@@ -51,6 +52,7 @@ func (t *Traffic) Connect() error {
 		t.users[name] = &User{client, &framed.Client{Name: name, TLS: client.TLS, Dial: client.Dial, Cluster: trust.Cluster, Breach: t.Record.Fail}}
 	}
 	t.Admin, t.Alice, t.Bob, t.Mallory = t.users["admin"], t.users["alice"], t.users["bob"], t.users["mallory"]
+	t.tellers = map[string]*record.Client{"alice": t.Alice.Teller(), "bob": t.Bob.Teller()}
 	return nil
 }
 
@@ -59,6 +61,9 @@ func (t *Traffic) Close() {
 	for _, u := range t.users {
 		u.Close()
 		u.framed.Close()
+	}
+	for _, teller := range t.tellers {
+		teller.Close()
 	}
 }
 
@@ -77,6 +82,7 @@ type Traffic struct {
 
 	Admin, Alice, Bob, Mallory *User
 	users                      map[string]*User
+	tellers                    map[string]*record.Client // by the owner of their branch
 	firstEpoch                 uint64
 
 	saved   atomic.Uint64 // the size that a recent receipt showed
@@ -87,6 +93,7 @@ type Traffic struct {
 	mu                         sync.Mutex
 	ids                        []string
 	holds, referenced, longAgo recent[sent]
+	sampled                    recent[sent] // of all the references that were booked, also before a successor
 	receipts                   recent[*record.Call]
 }
 
@@ -134,6 +141,9 @@ func (t *Traffic) Run(ctx context.Context, rate int) {
 	for _, learner := range t.Nodes.Learners() {
 		t.startReaders(ctx, func() record.Target { return learner })
 		t.running.Go(func() { t.follow(ctx, learner) })
+	}
+	for _, branch := range t.Nodes.Branches() {
+		t.readBranch(ctx, branch)
 	}
 	t.startReaders(ctx, t.anyMachine)
 	t.running.Go(func() { t.widen(ctx) })
@@ -215,7 +225,7 @@ func (t *Traffic) Finish(ctx context.Context) error {
 	if err := t.SaveThrough(ctx, t.Nodes.Voters()); err != nil {
 		return err
 	}
-	if err := t.awaitAnswers(ctx); err != nil {
+	if err := errors.Join(t.awaitAnswers(ctx), t.finishBranches(ctx)); err != nil {
 		return err
 	}
 	for _, node := range append(t.Nodes.Voters(), t.Nodes.Learners()...) {

@@ -116,7 +116,7 @@ func (b *Books) add(entries ...verify.Entry) {
 	for i := range entries {
 		index := first + uint64(i)
 		entries[i].ID = logtest.Entry(int(index)).ID
-		b.Outcomes = append(b.Outcomes, logtest.Must(b.Applier.Apply(index, entries[i])))
+		b.Outcomes = append(b.Outcomes, logtest.Must(b.Applier.Apply(index, entries[i], entries[i].Leaf())))
 		b.Results.PushHash(verify.OutcomeLeaf(b.Outcomes[index]))
 	}
 	b.Append(entries...)

@@ -20,12 +20,13 @@ import (
 	"tally/internal/ops/operator"
 )
 
-// Node is one voter, learner or notary.
+// Node is one voter, learner, notary or branch.
 type Node struct {
 	Name, Address         string
 	Dir, DataDir, MarkDir string
 
 	role    pki.Roles
+	userDir string // of a branch
 	cluster *Cluster
 	process *child.Process // nil while it is meant to be down
 	logged  int            // the log's length when that process was started
@@ -34,6 +35,9 @@ type Node struct {
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
 
 func (n *Node) commandLine() []string {
+	if n.userDir != "" {
+		return []string{"branch", "--connection", n.userDir, "--data", n.DataDir, "--listen", n.Address}
+	}
 	args := []string{n.role.String(), "--config", n.Dir}
 	if n.role == pki.Notary {
 		return args

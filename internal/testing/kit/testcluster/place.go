@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"sync"
 	"testing"
@@ -23,6 +24,15 @@ func places() int {
 	return min(2*runtime.NumCPU(), 32)
 }
 
+// allowedProcessors is the process's affinity mask. Runs that are pinned apart do not wait for each other's places.
+func allowedProcessors() string {
+	status, _ := os.ReadFile("/proc/self/status")
+	if found := regexp.MustCompile(`Cpus_allowed:\s*(\S+)`).FindSubmatch(status); found != nil {
+		return string(found[1])
+	}
+	return "all"
+}
+
 var placed sync.Map // of the tests that have a place
 
 // awaitPlace returns once the test has a place, which it keeps until it ends. The kernel frees that of a process that dies.
@@ -33,7 +43,7 @@ func awaitPlace(t testing.TB) {
 		return
 	}
 	// Not under TMPDIR, which differs between runs that go on side by side.
-	dir := filepath.Join("/dev/shm", fmt.Sprint("tally-test-places-", os.Getuid()))
+	dir := filepath.Join("/dev/shm", fmt.Sprint("tally-test-places-", os.Getuid(), "-", allowedProcessors()))
 	testkit.Must(t, os.MkdirAll(dir, 0o700))
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for i := range places() {

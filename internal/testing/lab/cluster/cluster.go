@@ -62,6 +62,8 @@ type Cluster struct {
 	Network *network.Network
 	// Nodes is Voters, then Learners, then Notaries. Voters holds the spares too.
 	Nodes, Voters, Learners, Notaries []*Node
+	// Branches are clients of the cluster, and so not among its Nodes.
+	Branches []*Node
 
 	admin, payer config.Party
 	operator     *operator.Operator
@@ -98,7 +100,11 @@ func Start(cfg Config) (*Cluster, error) {
 	}
 	for _, member := range cfg.Layout.Members {
 		node := c.newNode(member)
-		c.Nodes = append(c.Nodes, node)
+		if member.Role == Branch {
+			c.Branches = append(c.Branches, node)
+		} else {
+			c.Nodes = append(c.Nodes, node)
+		}
 		if err := c.Network.Add(node.Host, member.Region); err != nil {
 			return c, err
 		}
@@ -113,6 +119,11 @@ func Start(cfg Config) (*Cluster, error) {
 		}
 		if err := node.launch(); err != nil {
 			return c, fmt.Errorf("start %s: %w", node.Name, err)
+		}
+	}
+	for _, branch := range c.Branches {
+		if err := branch.prepareBranch(); err != nil {
+			return c, fmt.Errorf("prepare %s: %w", branch.Name, err)
 		}
 	}
 	return c, nil
@@ -163,7 +174,7 @@ func (c *Cluster) named(name string) *Node {
 	return nil
 }
 
-// AwaitReady waits until this machine's nodes, or all nodes if it has the clients, say that they are ready.
+// AwaitReady waits until this machine's nodes say that they are ready, and if it has the clients, all voters and notaries too.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
 	var group errgroup.Group
 	attending, leave := context.WithCancel(ctx)
@@ -172,7 +183,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 		c.background.Go(func() { c.attendFirstStart(attending) })
 	}
 	for _, node := range c.Nodes {
-		if node.IsLocal() || c.HasClients() {
+		if node.IsLocal() || c.HasClients() && node.Role != Learner {
 			group.Go(func() error {
 				if err := Poll(ctx, 100*time.Millisecond, func() error { return node.Serving(ctx, 0) }); err != nil {
 					return fmt.Errorf("%s did not become ready: %w", node.Name, err)
@@ -192,7 +203,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 // Close ends this machine's nodes and the network. After SIGQUIT, each log ends with the node's stacks.
 func (c *Cluster) Close(signal syscall.Signal) {
 	var stopping sync.WaitGroup
-	for _, node := range c.Nodes {
+	for _, node := range slices.Concat(c.Nodes, c.Branches) {
 		if node.service != nil {
 			stopping.Go(func() { node.service.Close(signal) })
 		}

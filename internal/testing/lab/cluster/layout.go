@@ -29,6 +29,7 @@ const (
 	Spare   Role = "spare"
 	Learner Role = "learner"
 	Notary  Role = "notary"
+	Branch  Role = "branch"
 )
 
 // Member is one node of a run.
@@ -57,7 +58,7 @@ const learnerPrefix = "learner-"
 // IsLearnerName reports whether a text starts with a learner's name.
 func IsLearnerName(text string) bool { return strings.HasPrefix(text, learnerPrefix) }
 
-// members lists a scenario's nodes: the three voters, then the spares, then the learners, then the notaries.
+// members lists a scenario's nodes: the three voters, then the spares, the learners and the branches, and last the notaries.
 func members(sc *scenario.Scenario) []Member {
 	var all []Member
 	for _, region := range scenario.Regions {
@@ -77,6 +78,9 @@ func members(sc *scenario.Scenario) []Member {
 	}
 	for i := range sc.AllLearners() {
 		all = append(all, Member{Name: fmt.Sprint(learnerPrefix, i+1), Role: Learner, Thin: i >= sc.Learners})
+	}
+	for i := range sc.Branches.Count {
+		all = append(all, Member{Name: fmt.Sprint("branch-", i+1), Role: Branch})
 	}
 	if sc.NoNotaries {
 		return all
@@ -123,6 +127,9 @@ func OnOneMachine(ctx context.Context, sc *scenario.Scenario) (_ Layout, claim i
 func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
 	if sc.NeedsPackets() {
 		return Layout{}, errors.New("the lab makes real packets on one machine only: across machines, set loss and caps on their own links")
+	}
+	if sc.Branches.Count > 0 {
+		return Layout{}, errors.New("the lab runs branches on one machine only")
 	}
 	byRole := map[Role][]int{}
 	for machine, host := range hosts {

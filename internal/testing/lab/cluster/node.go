@@ -22,7 +22,7 @@ import (
 	"tally/internal/testing/lab/tracedisk"
 )
 
-// Node is one voter, learner or notary. Only a local one can be acted on.
+// Node is one voter, learner, notary or branch. Only a local one can be acted on.
 type Node struct {
 	Member
 	Host *network.Host
@@ -31,6 +31,7 @@ type Node struct {
 	service  *process.Service
 	dir      string
 	settings config.Node
+	owner    config.Party // of a branch
 	disk     tracedisk.Control
 	crashed  atomic.Bool
 

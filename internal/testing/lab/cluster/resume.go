@@ -53,6 +53,18 @@ func (c *Cluster) Uncovered(ctx context.Context, seat scenario.Region) bool {
 // Resume runs "tally resume". The lab's power cut is no reboot, so its voters take it for a move to another host.
 // Learners can still object, but a scenario need not have any.
 func (c *Cluster) Resume(ctx context.Context) error {
+	return c.asOperator(ctx, "resume", "--never-restored", "--old-host-off", "--no-witnesses")
+}
+
+// SetBounds runs "tally bounds", if there are any to set.
+func (c *Cluster) SetBounds(ctx context.Context, bounds []string) error {
+	if len(bounds) == 0 {
+		return nil
+	}
+	return c.asOperator(ctx, append([]string{"bounds"}, bounds...)...)
+}
+
+func (c *Cluster) asOperator(ctx context.Context, args ...string) error {
 	// The command keeps its records in the operator's folder, and a site may serve many runs.
 	folder := filepath.Join(c.Workspace.Dir, "operator")
 	if _, err := os.Stat(folder); err != nil {
@@ -60,7 +72,7 @@ func (c *Cluster) Resume(ctx context.Context) error {
 			return err
 		}
 	}
-	_, err := c.operate(ctx, "resume", "--never-restored", "--old-host-off", "--no-witnesses", "--timeout", "10s", "--connection", folder)
+	_, err := c.operate(ctx, append(args, "--timeout", "10s", "--connection", folder)...)
 	return err
 }
 

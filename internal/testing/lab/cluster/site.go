@@ -17,6 +17,8 @@ func Prepare(dir string, layout Layout) error {
 			plan.Voters = append(plan.Voters, node)
 		case Notary:
 			plan.Notaries[string(member.Region)] = member.Address
+		case Branch:
+			plan.Clients = append(plan.Clients, member.Name)
 		case Learner:
 			plan.Learners = append(plan.Learners, node)
 		}
@@ -33,7 +35,9 @@ func Prepare(dir string, layout Layout) error {
 		if member.Role != Spare {
 			continue
 		}
-		if _, err := operator.Issue(site.Holder{Identity: pki.Identity{Name: member.Name, Roles: pki.Voter}, Address: member.Address}); err != nil {
+		// A spare whose seat is not known yet gets its notary from "tally replace".
+		spare := site.Holder{Identity: pki.Identity{Name: member.Name, Roles: pki.Voter}, Address: member.Address, Notary: plan.Notaries[string(member.Region)]}
+		if _, err := operator.Issue(spare); err != nil {
 			return err
 		}
 	}

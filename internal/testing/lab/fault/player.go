@@ -125,6 +125,8 @@ func (p *player) prepare(e *play) func(context.Context) {
 		act = p.hold
 	case scenario.Replace:
 		act = p.replace
+	case scenario.Withhold:
+		act = p.withhold
 	default:
 		return p.prepareOnNodes(e)
 	}

@@ -71,7 +71,6 @@ func (p *player) replace(ctx context.Context, e *play) {
 		}
 	}
 	p.began(e)
-	p.ended(e)
 	for i, seat := range e.seats {
 		spare := spares[i]
 		p.Network.Place(spare.Host, seat)
@@ -93,6 +92,7 @@ func (p *player) replace(ctx context.Context, e *play) {
 		}
 		p.say("%s holds seat %s from index %d", spare.Name, seat, *e.record.Index)
 	}
+	p.ended(e)
 	p.awaitRecovery(ctx, e)
 }
 

@@ -51,6 +51,8 @@ func (p *player) resolve(ctx context.Context, e *play) targets {
 			p.Survey(ctx) // a swap may have changed who holds the seats
 		}
 		return targets{seats: e.Between}
+	case e.Target.Kind == scenario.NoTarget:
+		return targets{}
 	case e.Target.Kind == scenario.Notary:
 		return targets{seats: []scenario.Region{e.Target.Region}, notaries: true}
 	case e.Target.Kind == scenario.Notaries:

@@ -31,7 +31,7 @@ func newCertificates(f *record.Findings, rec *record.Record) certificates {
 }
 
 func (c *certificates) begin(start uint64, m verify.Membership) {
-	var epoch record.Epoch
+	epoch := record.Epoch{Start: start}
 	for i, seat := range m.Seats {
 		epoch.Seats[i] = record.Holder{Name: seat.Name, Identity: seat.Identity, Generation: uint64(seat.Generation)}
 	}

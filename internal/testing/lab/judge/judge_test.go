@@ -184,3 +184,14 @@ func TestTheReferenceAndTheProductsLedgerAgree(t *testing.T) {
 		t.Errorf("the commands reached only the codes %v", codes)
 	}
 }
+
+func TestASwapThatMustLandWhileLearnersAreHeld(t *testing.T) {
+	timeline := []scenario.Event{{Do: scenario.Hold}, {Do: scenario.Replace, WhileHeld: true}}
+	for index, violations := range map[uint64]int{99: 1, 100: 0, 199: 0, 200: 1} {
+		var f record.Findings
+		checkSwapsWhileHeld(&f, timeline, []record.Event{{HeldFrom: new(uint64(100)), HeldTo: new(uint64(200))}, {Index: &index}})
+		if len(f.Violations) != violations {
+			t.Errorf("a swap at %d gives %v", index, f.Violations)
+		}
+	}
+}

@@ -73,6 +73,11 @@ func (r *reference) apply(entry record.Step, submitter string, command []byte) [
 	if transfer, ok := parsed.(ledger.Transfer); ok && err == nil {
 		result = r.transfer(entry, submitter, transfer)
 	}
+	if referenced, ok := parsed.(ledger.Referenced); ok { // The load never uses a reference twice.
+		transfer, _ := referenced.Command.(ledger.Transfer)
+		const secondEncoding, otherFields = 2, 24
+		return append([]byte{secondEncoding, byte(r.transfer(entry, submitter, transfer).Code)}, make([]byte, otherFields)...)
+	}
 	if open, ok := parsed.(ledger.Open); ok && err == nil {
 		result = r.open(entry, submitter, open)
 	}

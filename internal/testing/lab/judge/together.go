@@ -27,12 +27,25 @@ func Together(sc *scenario.Scenario, parts []*record.Part, events []record.Event
 	for _, event := range events {
 		checkSeatChange(&f, driver.Epochs, event)
 	}
+	checkSwapsWhileHeld(&f, sc.Timeline(), events)
 	for _, check := range record.Checks {
 		if f.Cases[check] == 0 && exercises(sc, driver, events, check) {
 			f.Fail(check, "the scenario exercises this promise, but the check judged no case")
 		}
 	}
 	return f
+}
+
+// checkSwapsWhileHeld fails a run that was to make learners catch up across a change of membership, and did not.
+func checkSwapsWhileHeld(f *record.Findings, timeline []scenario.Event, events []record.Event) {
+	for i, planned := range timeline {
+		if planned.WhileHeld && !slices.ContainsFunc(events, func(hold record.Event) bool {
+			index := events[i].Index
+			return index != nil && hold.HeldFrom != nil && *hold.HeldFrom <= *index && *index < *hold.HeldTo
+		}) {
+			f.Fail(record.Membership, "%s was not logged while learners were held, so the run does not show what it is for", planned)
+		}
+	}
 }
 
 // checkSameLog makes sure that all machines judged their records against one history.

@@ -36,6 +36,7 @@ func (w *Workload) Finish(ctx context.Context) *record.Record {
 	}
 	current := w.awaitCurrent(ctx)
 	w.audit(ctx, current)
+	w.auditBranches(ctx)
 	w.stopWatching()
 	w.watching.Wait()
 	for _, n := range w.nodes {
@@ -150,7 +151,7 @@ func (w *Workload) collect(ctx context.Context, current []*node) {
 	for _, n := range w.beside {
 		n.progress.Learner, n.progress.Size = n.name, n.size.Load()
 		w.rec.Learners = append(w.rec.Learners, n.progress)
-		if slices.Contains(current, n) {
+		if slices.Contains(current, n) && ctx.Err() == nil {
 			w.collectHandovers(ctx, n)
 		}
 	}

@@ -3,9 +3,6 @@ package load
 import (
 	"cmp"
 	"context"
-	"crypto/aes"
-	"crypto/cipher"
-	cryptorand "crypto/rand"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/base/hugepage"
 	"tally/internal/base/wait"
 	"tally/internal/testing/lab/record"
 	"tally/internal/testing/lab/scenario"
@@ -23,7 +21,7 @@ import (
 const (
 	// senderRate is the most that one sending goroutine offers in a second. It then idles most
 	// of the time, so that a command rarely waits behind another.
-	senderRate = 40_000
+	senderRate = 20_000
 	// drainPatience is how long the end of a run waits for the next receipt before it gives up the rest,
 	// unless the scenario has a patience of its own.
 	drainPatience = 30 * time.Second
@@ -41,11 +39,13 @@ const (
 // Offer is one command on its way to the system under test.
 type Offer struct {
 	ID                  verify.ID
-	Command, Attachment []byte
+	Command, Attachment []byte // not to be changed
 	// Client is the sending client, and Region its region in seat order.
 	Client, Region int
 	// From is the account that the command debits.
 	From uint64
+	// Late is how far its sender is behind the schedule.
+	Late time.Duration
 }
 
 // Submit hands an offer to its client without waiting. It calls done at most once, from any
@@ -65,6 +65,8 @@ type Generator struct {
 	clock         clock
 	submit        Submit
 	ballast       []byte // see MakeRoom
+
+	over sync.RWMutex // resends share it while they submit; the end of Run locks it for good
 }
 
 // sender offers one share of the commands.
@@ -73,7 +75,7 @@ type sender struct {
 	schedule schedule
 	first    uint64 // the number of its first command
 	random   *rand.Rand
-	noise    cipher.Stream
+	noise    noise
 	// waiting counts the commands and resends that have no outcome yet.
 	waiting atomic.Int64
 
@@ -103,20 +105,13 @@ func newGenerator(sc *scenario.Scenario, own record.Share) *Generator {
 			g.after += uint64(s.schedule.count())
 			continue
 		}
-		s.noise = newNoise()
-		total += s.schedule.count()
+		count := s.schedule.count()
+		s.noise = newNoise(count, sc.Load.SizeBytes)
+		total += count
 		g.senders = append(g.senders, s)
 	}
-	g.commands = make([]record.Command, total)
+	g.commands = hugepage.Make[record.Command](total)
 	return g
-}
-
-// newNoise does not follow the seed: no run may gain from what an earlier one stored.
-func newNoise() cipher.Stream {
-	var key [aes.BlockSize]byte
-	_, _ = cryptorand.Read(key[:])    // it never fails
-	block, _ := aes.NewCipher(key[:]) // nor does this, with a key of that size
-	return cipher.NewCTR(block, make([]byte, aes.BlockSize))
 }
 
 // Regions gives each client's region, in seat order.
@@ -132,6 +127,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time, submit Submit) ([]
 	sending.Wait()
 	g.clock.waitUntil(ctx, g.sc.Duration.D())
 	g.drain(ctx)
+	g.over.Lock()
 	g.ballast = nil
 	return g.commands, g.close()
 }
@@ -176,16 +172,28 @@ func (g *Generator) close() (resends []record.Resend) {
 	return resends
 }
 
+// shortestNap grows with the number of senders, since a nap costs more than a command does.
+// Commands are timed from their schedule, so it counts against their latency.
+func (g *Generator) shortestNap() time.Duration {
+	return time.Duration(min(len(g.senders)-1, 5)) * 50 * time.Microsecond
+}
+
 func (s *sender) run(ctx context.Context) {
 	number := s.first
 	for at := range s.schedule.times() {
 		// Making the command first keeps that work out of its latency.
 		offer := s.draw(number, at)
-		if !s.clock.waitUntil(ctx, at) {
+		now := s.clock.now()
+		if now < at {
+			s.clock.waitUntil(ctx, max(at, now+s.shortestNap()))
+			now = s.clock.now()
+		}
+		if ctx.Err() != nil {
 			return
 		}
 		c := &s.commands[number]
-		c.Scheduled, c.Sent, c.Region = at, s.clock.now(), uint8(offer.Region)
+		c.Scheduled, c.Sent, c.Region = at, now, uint8(offer.Region)
+		offer.Late = now - at
 		s.waiting.Add(1)
 		s.submit(offer, func(answer record.Answer) { s.note(answer, func(a record.Answer) { c.Answer = a }) })
 		if s.random.Float64() < s.sc.Load.ResendFraction {
@@ -208,7 +216,7 @@ func (s *sender) note(answer record.Answer, keep func(record.Answer)) {
 // resend sends the command again later, from any client and so often through another voter.
 func (s *sender) resend(offer Offer, number uint64, at time.Duration) {
 	delay := time.Duration(float64(latestResend) * math.Pow(10, -4*s.random.Float64()))
-	offer.Client = s.random.IntN(len(s.regions))
+	offer.Client = s.sender(offer.From)
 	offer.Region = int(s.regions[offer.Client])
 	if left := s.sc.Duration.D() - at; delay > left {
 		delay %= left
@@ -219,6 +227,10 @@ func (s *sender) resend(offer Offer, number uint64, at time.Duration) {
 	s.resends = append(s.resends, record.Resend{Number: number})
 	s.mu.Unlock()
 	time.AfterFunc(delay, func() {
+		if !s.over.TryRLock() {
+			return
+		}
+		defer s.over.RUnlock()
 		s.submit(offer, func(answer record.Answer) {
 			s.note(answer, func(a record.Answer) { s.resends[place].Answer = a })
 		})
@@ -235,12 +247,15 @@ func (s *sender) draw(number uint64, at time.Duration) Offer {
 	if s.random.Float64() < traffic.OverdraftFraction {
 		transfer.Amount = overdraft
 	}
-	client := s.random.IntN(len(s.regions))
+	client := s.sender(transfer.From)
 	offer := Offer{
 		ID:      record.NewID(s.clock.start.Add(at).UnixMilli(), rand.Uint64(), s.before+number),
 		Command: transfer.Encode(), Client: client, Region: int(s.regions[client]), From: transfer.From,
 	}
-	offer.Attachment = make([]byte, max(0, drawSize(s.random, traffic.SizeBytes)-len(offer.Command)))
-	s.noise.XORKeyStream(offer.Attachment, offer.Attachment)
+	if f := traffic.ReferenceFraction; f > 0 && s.random.Float64() < f {
+		reference := ledger.Reference{Text: offer.ID.String(), Date: s.clock.start.Truncate(24 * time.Hour)}
+		offer.Command = ledger.Referenced{Reference: reference, Command: transfer}.Encode()
+	}
+	offer.Attachment = s.noise.take(max(0, drawSize(s.random, traffic.SizeBytes)-len(offer.Command)))
 	return offer
 }

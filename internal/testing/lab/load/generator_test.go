@@ -3,9 +3,11 @@ package load
 import (
 	"bytes"
 	"compress/flate"
+	"context"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -160,5 +162,23 @@ func BenchmarkGenerator(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestNothingIsResentAfterARunThatEndedEarly(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	sc := traffic(scenario.Uniform, 1, scenario.RateStep{PerSecond: 10_000})
+	sc.Load.ResendFraction = 1
+	var offers atomic.Int64
+	NewGenerator(sc).Run(ctx, time.Now(), func(Offer, func(record.Answer)) {
+		if offers.Add(1) == 500 {
+			stop()
+		}
+	})
+	during := offers.Load()
+	time.Sleep(100 * time.Millisecond) // Many resends fall due meanwhile.
+	if late := offers.Load() - during; late > 0 {
+		t.Errorf("%d commands were offered to clients that may be closed", late)
 	}
 }

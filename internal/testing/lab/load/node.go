@@ -37,9 +37,10 @@ type node struct {
 	reads chunks[record.Read]
 }
 
-// addNode gives the node's reader a trust of its own, so that it learns each membership from that node.
-func (w *Workload) addNode(name string) (*node, error) {
-	config := w.config.Node(name)
+func (w *Workload) addNode(name string) (*node, error) { return w.addReader(name, w.config.Node(name)) }
+
+// addReader gives a node's reader a trust of its own, so that it learns each membership from that node.
+func (w *Workload) addReader(name string, config client.Config) (*node, error) {
 	var err error
 	if config.Trust, err = client.NewTrust(w.config.Genesis); err != nil {
 		return nil, err
@@ -77,6 +78,11 @@ func (n *node) keep(read record.Read) {
 
 // ask makes one read and records it.
 func (w *Workload) ask(ctx context.Context, n *node, read record.Read) record.Read {
+	read, _ = w.askVerified(ctx, n, read)
+	return read
+}
+
+func (w *Workload) askVerified(ctx context.Context, n *node, read record.Read) (record.Read, client.Verified) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	read.Node, read.Sent = n.number, w.clock.now()
@@ -94,7 +100,7 @@ func (w *Workload) ask(ctx context.Context, n *node, read record.Read) record.Re
 		}
 	}
 	n.keep(read)
-	return read
+	return read, verified
 }
 
 func (w *Workload) noteUnanswered(sent time.Duration, err error) {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tally/internal/net/tcp"
 )
 
 // clientConn is the connection of a client inside this process. Most such links have no delay and
@@ -78,6 +80,14 @@ func (c *clientConn) Write(p []byte) (int, error) {
 	}
 	c.useLine(&c.out)
 	return c.outer.Write(p)
+}
+
+// OfferTCP implements [tcp.Offerer].
+func (c *clientConn) OfferTCP(p []byte) int {
+	if !c.out.direct() {
+		return 0
+	}
+	return tcp.Offer(c.Conn, p)
 }
 
 func (c *clientConn) Read(p []byte) (int, error) {

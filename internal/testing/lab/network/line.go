@@ -133,6 +133,7 @@ func (l *line) read(ctx context.Context) {
 		n, waited := receive(room)
 		memory.used += n
 		l.from.sent.Add(int64(n))
+		l.to.received.Add(int64(n))
 		l.refresh(&view)
 		if n > 0 && l.isClear(view) && l.holding() == 0 {
 			l.write(net.Buffers{room[:n]})

@@ -33,6 +33,7 @@ type Host struct {
 
 	region   atomic.Value // scenario.Region
 	sent     atomic.Int64
+	received atomic.Int64
 	up, down wire
 
 	// These are set only with real packets.
@@ -58,6 +59,9 @@ func (h *Host) BytesSent() int64 {
 	}
 	return h.sent.Load()
 }
+
+// BytesReceived counts what other hosts have sent to it in streams. It is zero with real packets.
+func (h *Host) BytesReceived() int64 { return h.received.Load() }
 
 // Fault delays or drops the traffic on the directed links that it matches.
 type Fault struct {

@@ -61,7 +61,7 @@ func (s *flows) stall(id flow, change int) {
 // StallBusiest drops, both ways, all packets of the pair of ports that has lately carried the most
 // between two hosts, until lift is called.
 func (h *Host) StallBusiest(peer *Host) (lift func()) {
-	out, back := &h.lineTo(peer).flows, &peer.lineTo(h).flows
+	out, back := &h.ports[0].lineTo(peer).flows, &peer.ports[0].lineTo(h).flows
 	totals := map[flow]int{}
 	out.each(func(id flow, bytes int) { totals[id] += bytes })
 	back.each(func(id flow, bytes int) { totals[id.reversed()] += bytes })

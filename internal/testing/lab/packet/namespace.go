@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,13 +75,36 @@ func inside(namespace *os.File, f func() error) error {
 // addresses and not names.
 func (h *Host) Do(f func() error) error { return inside(h.namespace, f) }
 
-// Dial connects from the host.
-func (h *Host) Dial(ctx context.Context, dialer *net.Dialer, network, address string) (conn net.Conn, err error) {
-	err = h.Do(func() (err error) {
-		conn, err = dialer.DialContext(ctx, network, address)
+// Dial connects from the host. It holds no thread meanwhile, since a crowd makes thousands of dials at once:
+// the dialer's socket is swapped for one of the host's before it is used. Give it an address and not a name.
+func (h *Host) Dial(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
+	moved := *dialer
+	moved.Control = func(network, address string, raw syscall.RawConn) (err error) {
+		controlErr := raw.Control(func(fd uintptr) { err = h.swapSocket(int(fd)) })
+		if err := cmp.Or(controlErr, err); err != nil || dialer.Control == nil {
+			return err
+		}
+		return dialer.Control(network, address, raw)
+	}
+	return moved.DialContext(ctx, network, address)
+}
+
+// swapSocket gives a descriptor a new socket of the same kind, inside the host.
+func (h *Host) swapSocket(fd int) error {
+	family, familyErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	kind, kindErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+	if err := cmp.Or(familyErr, kindErr); err != nil {
 		return err
+	}
+	return h.network.starter.do(func() error {
+		return enter(h.namespace, func() error {
+			inner, err := unix.Socket(family, kind|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+			if err != nil {
+				return err
+			}
+			return errors.Join(unix.Dup3(inner, fd, unix.O_CLOEXEC), unix.Close(inner))
+		})
 	})
-	return conn, err
 }
 
 // Start starts a process inside the host.
@@ -111,7 +135,7 @@ func newStarter() *starter {
 }
 
 func (s *starter) do(f func() error) error {
-	done := make(chan error)
+	done := make(chan error, 1) // A crowd's dials must not each wait for the last caller to get a processor.
 	select {
 	case s.jobs <- func() { done <- f() }:
 		return <-done

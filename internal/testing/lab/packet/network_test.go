@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,11 +24,13 @@ type pair struct {
 	link atomic.Pointer[Link]
 }
 
-func start(t *testing.T, link Link) *pair {
+func start(t *testing.T, link Link) *pair { return startWithCrowd(t, link, Crowd{}) }
+
+func startWithCrowd(t *testing.T, link Link, crowd Crowd) *pair {
 	p := new(pair)
 	p.link.Store(&link)
 	var err error
-	p.Network, err = New(Config{MTU: 1500, Workers: 1, Late: func(time.Duration) {}, Link: func(_, _ netip.Addr) Link { return *p.link.Load() }})
+	p.Network, err = New(Config{MTU: 1500, Workers: 1, Crowd: crowd, Late: func(time.Duration) {}, Link: func(_, _ netip.Addr) Link { return *p.link.Load() }})
 	if errors.Is(err, unix.EPERM) {
 		t.Skip("run this as root, or under `unshare -Ur`:", err)
 	}
@@ -40,6 +43,7 @@ func start(t *testing.T, link Link) *pair {
 func (p *pair) dial(t *testing.T, to net.Addr) net.Conn {
 	conn := logtest.Must(p.a.Dial(t.Context(), new(net.Dialer), to.Network(), to.String()))
 	t.Cleanup(func() { conn.Close() })
+	logtest.Must(0, conn.SetDeadline(time.Now().Add(time.Minute)))
 	return conn
 }
 
@@ -85,6 +89,30 @@ func TestTCPIsIntactUnderLossAndCaps(t *testing.T) {
 	// Headers add 3.6%, and resends at least the loss.
 	if sent := p.a.BytesSent(); sent < int64(len(data))*104/100 || p.Unplanned() > 0 {
 		t.Errorf("%d bytes were sent, and %d frames dropped unplanned", sent, p.Unplanned())
+	}
+}
+
+func TestACrowdsWorkersShareItsConnectionsAndNoOthers(t *testing.T) {
+	for first, want := range map[int][4]bool{300: {false, true, true, true}, 301: {true, false, false, false}} {
+		p := startWithCrowd(t, Link{}, Crowd{Workers: 3, First: Address(first)})
+		logtest.Must(0, errors.Join(p.a.ServeCrowd(), p.b.ServeCrowd()))
+		receiver := p.listenUDP(t)
+		for range 100 {
+			sender := p.dial(t, receiver.LocalAddr())
+			logtest.Must(sender.Write([]byte("there")))
+			logtest.Must(receiver.WriteTo(receive(receiver), sender.LocalAddr()))
+			logtest.Must(sender.Read(make([]byte, 10)))
+		}
+		if first, last := p.a.ports[0].prompt.Load(), p.a.ports[len(want)].prompt.Load(); first || last != want[0] {
+			t.Errorf("datagrams took the first port: %v, and the last: %v", first, last)
+		}
+		for i, used := range want {
+			_, there := p.a.ports[i].lines.Load(p.b)
+			_, back := p.b.ports[i].lines.Load(p.a)
+			if there != used || back != used {
+				t.Errorf("with clients from host %d on, port %d was used: %v and %v", first, i, there, back)
+			}
+		}
 	}
 }
 
@@ -149,4 +177,29 @@ func TestAStallStopsOnlyTheBusiestFlow(t *testing.T) {
 	expect(quiet, "passes")
 	lift()
 	expect(busy, "passes again")
+}
+
+// BenchmarkATripBesideACrowd times a link of 2 ms while thousands of goroutines wait for the process's other processors.
+func BenchmarkATripBesideACrowd(b *testing.B) {
+	var frames, late atomic.Int64
+	network := logtest.Must(New(Config{
+		MTU: 1500, Workers: 1,
+		Link: func(_, _ netip.Addr) Link { return Link{Delay: 2 * time.Millisecond} },
+		Late: func(by time.Duration) { _, _ = frames.Add(1), late.Add(int64(by)) },
+	}))
+	defer network.Close()
+	from, _ := logtest.Must(network.Add(Address(0), 0)), logtest.Must(network.Add(Address(1), 0))
+	sender := logtest.Must(from.Dial(b.Context(), new(net.Dialer), "udp", netip.AddrPortFrom(Address(1), 9).String()))
+	defer sender.Close()
+	b.SetParallelism(1000)
+	b.RunParallel(func(turns *testing.PB) {
+		for turns.Next() {
+			for began := time.Now(); time.Since(began) < 200*time.Microsecond; {
+				continue
+			}
+			_, _ = sender.Write(nil) // Nobody listens.
+			runtime.Gosched()
+		}
+	})
+	b.ReportMetric(float64(late.Load())/1e6/float64(max(frames.Load(), 1)), "late-ms")
 }

@@ -26,13 +26,18 @@ func (h *Host) plugIn() (err error) {
 	if err := h.Do(h.configure); err != nil {
 		return err
 	}
-	return inside(h.network.hub, func() (err error) {
+	err = inside(h.network.hub, func() (err error) {
 		if err := bringUp(h.hubIndex); err != nil {
 			return err
 		}
-		h.port, err = openPort(h.hubIndex)
+		_, err = h.openPort()
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// The end that came up first drops what it sends until a worker of the kernel has seen the carrier. A question about it does that work at once.
+	return h.Do(func() error { return request(unix.RTM_GETLINK, 0, encode(unix.IfInfomsg{Index: hostIndex})) })
 }
 
 // configure gives the current namespace its veth to the hub, its address and its route.

@@ -23,7 +23,7 @@ func JoinDrivers(parts []*Part) *Driver {
 		all.Probes = append(all.Probes, part.Driver.Probes...)
 		for i, epoch := range part.Driver.Epochs {
 			if i == len(all.Epochs) {
-				all.Epochs = append(all.Epochs, Epoch{Seats: epoch.Seats})
+				all.Epochs = append(all.Epochs, Epoch{Seats: epoch.Seats, Start: epoch.Start})
 			}
 			all.Epochs[i].add(epoch)
 		}

@@ -48,6 +48,8 @@ type Probe struct {
 // Epoch is one membership and what the clients saw of it.
 type Epoch struct {
 	Seats [3]Holder `json:"seats"`
+	// Start is the index after its membership entry.
+	Start uint64 `json:"start"`
 	// Seen is when a client first held a certificate of this epoch; nil if none did.
 	Seen *time.Duration `json:"seen,omitempty"`
 	// Signed counts, for each seat, the certificates seen that carry its signature.

@@ -25,7 +25,9 @@ func (r *Report) Print(w io.Writer) error {
 		fmt.Fprintf(&text, "  the first read with no answer: %s\n", why)
 	}
 	r.printSpreads(&text)
+	r.printStages(&text)
 	r.printEvents(&text)
+	r.printLaggards(&text)
 	r.printResources(&text)
 	r.printVerdict(&text)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -58,14 +60,19 @@ func (r *Report) printSpreads(text *strings.Builder) {
 
 func (r *Report) printEvents(text *strings.Builder) {
 	if len(r.Events) > 0 {
-		text.WriteString("\nevent\tat s\tp50\tp99\tp99.9\tmax\tgap\trecovered\n")
+		text.WriteString("\nevent\tat s\tp50\tp99\tp99.9\tmax\tgap\tlasted\trecovered\n")
 	}
 	for _, e := range r.Events {
 		name := fmt.Sprintf("%s %s", e.Do, e.Target)
 		if len(e.Seats) == 1 && !strings.HasSuffix(e.Target, ":"+e.Seats[0]) {
 			name += " (" + e.Seats[0] + ")"
 		}
-		fmt.Fprintf(text, "%s\t%.1f\t%s\t%.1f\t%s\n", name, e.At/1000, e.Latency.cells(), e.LongestGap, Figure(e.RecoveredAfter))
+		fmt.Fprintf(text, "%s\t%.1f\t%s\t%.1f\t%.1f\t%s\n", name, e.At/1000, e.Latency.cells(), e.LongestGap, e.Lasted, Figure(e.RecoveredAfter))
+	}
+	for _, e := range r.Events {
+		if e.LandedAfter != nil {
+			fmt.Fprintf(text, "The swap at %.1f s landed after %.1f ms.\n", e.At/1000, *e.LandedAfter)
+		}
 	}
 }
 

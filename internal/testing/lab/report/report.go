@@ -39,6 +39,12 @@ type Report struct {
 	Voters   map[string]Resources `json:"voters"`
 	Notaries map[string]Resources `json:"notaries,omitempty"`
 	Learners LearnerResources     `json:"learners"`
+	// Laggards are all the learners that never showed some entry, and the few others that lagged most. The worst is first.
+	Laggards []Laggard `json:"laggards,omitempty"`
+	// Stages says for each voter where its commands spent their time after the warm-up.
+	Stages map[string][]Stage `json:"stages,omitempty"`
+	// VoterSeconds has the same for each second, with the state of the voter's links.
+	VoterSeconds map[string][]VoterSecond `json:"voter_seconds,omitempty"`
 }
 
 // Commands holds the figures that come from the commands' times alone.
@@ -76,6 +82,7 @@ type Event struct {
 	Seats      []string `json:"seats,omitempty"`
 	At         float64  `json:"at_ms"`
 	Delayed    float64  `json:"delayed_ms,omitempty"`
+	Lasted     float64  `json:"lasted_ms"`
 	Latency    Spread   `json:"latency_ms"`
 	LongestGap float64  `json:"longest_gap_ms"`
 	// RecoveredAfter counts from the end of the fault; it is null if there was no recovery.
@@ -83,6 +90,8 @@ type Event struct {
 	HeldFrom       *uint64  `json:"held_from,omitempty"`
 	HeldTo         *uint64  `json:"held_to,omitempty"`
 	Index          *uint64  `json:"index,omitempty"`
+	// LandedAfter counts from the start of a replace until a client first held a certificate of the new membership.
+	LandedAfter *float64 `json:"landed_after_ms,omitempty"`
 }
 
 // Spread summarises a distribution of times.
@@ -111,9 +120,11 @@ type LearnerResources struct {
 
 // Usage is the resource use of all nodes: voters by seat.
 type Usage struct {
-	Voters   map[string]Resources
-	Notaries map[string]Resources
-	Learners []Resources
+	Voters       map[string]Resources
+	Notaries     map[string]Resources
+	Learners     []Resources
+	Stages       map[string][]Stage
+	VoterSeconds map[string][]VoterSecond
 }
 
 // Build judges the parts together and works out the figures.
@@ -123,6 +134,7 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 		Name: sc.Name, OK: len(findings.Violations) == 0, Checks: findings.Cases, Failures: findings.Failures,
 		Violations: append([]record.Violation{}, findings.Violations...),
 		Events:     []Event{}, Voters: usage.Voters, Notaries: usage.Notaries, Learners: summariseLearners(usage.Learners),
+		Stages: usage.Stages, VoterSeconds: usage.VoterSeconds,
 	}
 	driver := cmp.Or(record.JoinDrivers(parts), &record.Driver{Timing: &record.Timing{}})
 	var readLatency, ownWrite, confirmWait record.Histogram
@@ -140,14 +152,16 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	r.Commands = Summarise(sc, driver.Timing)
 	r.ReadLatency, r.OwnWriteLatency, r.ConfirmWait = SpreadOf(readLatency), SpreadOf(ownWrite), SpreadOf(confirmWait)
 	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
-	r.Staleness = SpreadOf(staleness)
+	r.Staleness, r.Laggards = SpreadOf(staleness), lags.laggards(sc.Warmup.D())
 	for i := range r.Seconds {
 		if h := bySecond[i]; h != nil {
 			r.Seconds[i].Staleness = new(SpreadOf(*h))
 		}
 	}
 	for _, event := range events {
-		r.Events = append(r.Events, measure(event, driver.Timing, lags))
+		measured := measure(event, driver.Timing, lags)
+		measured.LandedAfter = landedAfter(event, driver.Epochs)
+		r.Events = append(r.Events, measured)
 	}
 	return r
 }
@@ -191,7 +205,7 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 		recovered = lags.allCurrent(event.Learners, ended)
 	}
 	measured := Event{
-		Do: event.Do, Target: event.Target, Seats: event.Seats, At: Millis(event.At), Delayed: Millis(event.Delayed),
+		Do: event.Do, Target: event.Target, Seats: event.Seats, At: Millis(event.At), Delayed: Millis(event.Delayed), Lasted: Millis(ended - event.At),
 		Latency:  SpreadOf(timing.Between(from, from+eventWindow).Latency),
 		HeldFrom: event.HeldFrom, HeldTo: event.HeldTo, Index: event.Index,
 	}
@@ -202,6 +216,15 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 	}
 	measured.LongestGap = Millis(timing.Between(from, until).Gap)
 	return measured
+}
+
+func landedAfter(event record.Event, epochs []record.Epoch) *float64 {
+	for _, epoch := range epochs {
+		if event.Index != nil && epoch.Start > *event.Index && epoch.Seen != nil {
+			return new(Millis(*epoch.Seen - event.At))
+		}
+	}
+	return nil
 }
 
 // SpreadOf reads a Spread off a histogram.

@@ -58,7 +58,7 @@ func (m *machine) storage(highestRate float64) (rest, learners uint64) {
 	}
 	for _, member := range m.layout.Members {
 		switch {
-		case member.Machine != m.place || member.Thin || member.Role == cluster.Notary:
+		case member.Machine != m.place || member.Thin || member.Role == cluster.Notary || member.Role == cluster.Branch:
 		case member.Role == cluster.Learner:
 			learners += kept
 		default:

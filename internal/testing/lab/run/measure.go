@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"sync"
 	"time"
 
 	"tally/internal/base/wait"
@@ -26,6 +27,9 @@ type Measurements struct {
 	Sent     map[string]int64 `json:"sent"`
 	Lab      report.Resources `json:"lab"`
 	Lateness network.Lateness `json:"lateness"`
+	// Stages and VoterSeconds are by voter.
+	Stages       map[string][]report.Stage       `json:"stages,omitempty"`
+	VoterSeconds map[string][]report.VoterSecond `json:"voter_seconds,omitempty"`
 	// Leaders is sampled by the machines that have clients.
 	Leaders []Leader `json:"leaders,omitempty"`
 }
@@ -65,6 +69,8 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 	}
 	m.cluster.Network.TakeLateness()
 
+	var asking sync.WaitGroup
+	asking.Go(func() { result.Stages, result.VoterSeconds = m.measureStages(ctx, start) })
 	duration := m.sc.Duration.D()
 	for at := time.Duration(0); at < duration; {
 		at = min(at+max(duration/footprintSamples, time.Second), duration)
@@ -87,6 +93,7 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 		}
 	}
 	result.Lab, result.Lateness = since(labBefore, process.OwnUsage()), m.cluster.Network.TakeLateness()
+	asking.Wait()
 	return result
 }
 

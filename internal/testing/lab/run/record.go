@@ -34,6 +34,7 @@ type Record struct {
 	// ClockOffset is how far the machine's clock, and so Start, is ahead of the first voter's.
 	ClockOffset time.Duration  `json:"clock_offset"`
 	InMemory    []cluster.Role `json:"in_memory,omitempty"`
+	Branches    *Branches      `json:"branches,omitempty"`
 	Probes      []Probed       `json:"probes,omitempty"`
 
 	Part     *record.Part   `json:"part"`

@@ -72,6 +72,7 @@ type Part struct {
 	// Start is when the load begins. The nodes start at once, and must be ready by then.
 	Start time.Time
 	// Linger is how long after the load the nodes stay up, so that other machines can finish their checks.
+	// This machine's own checks are cut short if they take longer.
 	Linger time.Duration
 	// RecordFile is where this machine's Record goes.
 	RecordFile string
@@ -88,13 +89,14 @@ func Play(ctx context.Context, sc *scenario.Scenario, part Part, options Options
 		}
 	}
 	m := &machine{Options: options, sc: sc, layout: part.Layout, place: part.Machine, site: part.Site, start: part.Start}
+	m.end = part.Start.Add(sc.Duration.D() + part.Linger)
 	return m.run(ctx, func(ctx context.Context, own *Record) (bool, error) {
 		if err := own.Save(part.RecordFile); err != nil {
 			return false, err
 		}
 		m.say("wrote %s", part.RecordFile)
 		if len(cluster.Local(m.cluster.Nodes)) > 0 {
-			wait.Sleep(ctx, time.Until(part.Start.Add(sc.Duration.D()+part.Linger)))
+			wait.Sleep(ctx, time.Until(m.end))
 		}
 		return len(own.Failures)+len(own.Part.Violations) == 0, nil
 	})

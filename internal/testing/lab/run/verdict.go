@@ -30,6 +30,7 @@ type Report struct {
 	Lab      report.Resources `json:"lab"`
 	// InMemory lists the roles whose files were not on a disk.
 	InMemory []cluster.Role `json:"in_memory,omitempty"`
+	Branches *Branches      `json:"branches,omitempty"`
 	Probe    *Probe         `json:"probe,omitempty"`
 
 	retains bool
@@ -41,7 +42,7 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Report{Machines: records[0].Machines, Footprints: map[string][]Footprint{}, retains: sc.Retain > 0}
+	r := &Report{Machines: records[0].Machines, Branches: records[0].Branches, Footprints: map[string][]Footprint{}, retains: sc.Retain > 0}
 	var parts []*record.Part
 	for _, own := range records {
 		parts, r.InMemory = append(parts, own.Part), append(r.InMemory, own.InMemory...)
@@ -117,8 +118,13 @@ func (r *Report) gatherUsage(records []*Record) report.Usage {
 			sent[name] += bytes
 		}
 	}
-	usage := report.Usage{Voters: map[string]report.Resources{}, Notaries: map[string]report.Resources{}}
+	usage := report.Usage{
+		Voters: map[string]report.Resources{}, Notaries: map[string]report.Resources{},
+		Stages: map[string][]report.Stage{}, VoterSeconds: map[string][]report.VoterSecond{},
+	}
 	for _, own := range records {
+		maps.Copy(usage.Stages, own.Stages)
+		maps.Copy(usage.VoterSeconds, own.VoterSeconds)
 		for name, use := range own.Nodes {
 			use.BytesSent = sent[name]
 			switch use.Role {
@@ -161,6 +167,9 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	if r.Probe != nil {
 		r.Probe.print(&text)
+	}
+	if r.Branches != nil && len(r.Branches.Cores) > 0 {
+		r.Branches.print(&text)
 	}
 	if r.retains {
 		r.printFootprints(&text)

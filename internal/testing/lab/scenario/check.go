@@ -49,7 +49,7 @@ func (s *Scenario) check() error {
 		within("learners", s.Learners, 0, maxLearners),
 		within("thin_learners", s.ThinLearners, 0, maxLearners),
 		within("voter_disk_mib", s.VoterDiskMiB, 0, 1e6),
-		s.Network.check(), s.Load.check(), s.Reads.check(), s.checkEvents())
+		s.Network.check(), s.Load.check(), s.Reads.check(), s.checkBranches(), s.checkEvents())
 }
 
 func within[T int | float64](field string, value, least, most T) error {
@@ -84,6 +84,7 @@ func (t Traffic) check() error {
 		within("load.zipf", t.Zipf, 0, 100),
 		within("load.resend_fraction", t.ResendFraction, 0, 1),
 		within("load.overdraft_fraction", t.OverdraftFraction, 0, 1),
+		within("load.reference_fraction", t.ReferenceFraction, 0, 1),
 	}
 	for _, step := range t.Rate {
 		problems = append(problems, within("load.rate per_second", step.PerSecond, 0, maxRate))

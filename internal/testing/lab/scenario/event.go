@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Action is what an event does.
@@ -29,6 +30,7 @@ const (
 	Replace  Action = "replace"
 	Hold     Action = "hold"
 	Lie      Action = "lie"
+	Withhold Action = "withhold"
 )
 
 // LosesData reports whether a node comes back from the action without some of what it had synced.
@@ -51,6 +53,11 @@ type Event struct {
 	Delay   Duration `json:"delay,omitempty"`
 	Name    string   `json:"name,omitempty"`
 	Behind  uint64   `json:"behind,omitempty"`
+	// WhileHeld fails the run unless a swap is logged among the entries that a hold keeps from the learners.
+	WhileHeld bool `json:"while_held,omitempty"`
+	// Percent of each processor's time is withheld, in turns whose shortest and longest are given.
+	Percent float64    `json:"percent,omitempty"`
+	Turns   []Duration `json:"turns,omitempty"`
 	// Every repeats the event, picking its target anew each time, while the time is before Until
 	// (by default the end of the load).
 	Every Duration `json:"every,omitempty"`
@@ -61,6 +68,9 @@ type Event struct {
 func (e Event) Subject() string {
 	if len(e.Between) == 2 {
 		return string(e.Between[0] + "-" + e.Between[1])
+	}
+	if e.Do == Withhold {
+		return fmt.Sprint(e.Percent, "%")
 	}
 	return e.Target.String()
 }
@@ -108,9 +118,10 @@ var actionFields = map[Action]struct{ must, may []string }{
 	Rollback: {[]string{"target", "name"}, []string{"for"}},
 	Wipe:     {[]string{"target"}, []string{"for"}},
 	Corrupt:  {[]string{"target"}, []string{"for"}},
-	Replace:  {[]string{"target"}, []string{"for"}},
+	Replace:  {[]string{"target"}, []string{"for", "while_held"}},
 	Hold:     {[]string{"target", "behind"}, []string{"for"}},
 	Lie:      {[]string{"target"}, []string{"for"}},
+	Withhold: {[]string{"percent", "turns"}, []string{"for"}},
 }
 
 var notaryActions = []Action{Kill, Pause, PowerCut, Isolate, Slow, SlowDisk, Wipe}
@@ -122,7 +133,7 @@ func (e Event) checkFields() error {
 	}
 	present := map[string]bool{
 		"target": e.Target.Kind != NoTarget, "for": e.For != 0, "between": len(e.Between) > 0, "one_way": e.OneWay,
-		"delay": e.Delay != 0, "name": e.Name != "", "behind": e.Behind != 0,
+		"delay": e.Delay != 0, "name": e.Name != "", "behind": e.Behind != 0, "while_held": e.WhileHeld, "percent": e.Percent != 0, "turns": len(e.Turns) > 0,
 	}
 	for _, field := range slices.Sorted(maps.Keys(present)) {
 		needed := slices.Contains(fields.must, field)
@@ -160,6 +171,10 @@ func (e Event) check(s *Scenario) error {
 		return fmt.Errorf("the target is %s, but the scenario has no notaries", e.Target)
 	case e.Target.OnNotaries() && !slices.Contains(notaryActions, e.Do):
 		return fmt.Errorf("%s does not act on notaries: use one of %v", e.Do, notaryActions)
+	case e.Percent < 0 || e.Percent > 50:
+		return errors.New(`"percent" must be above 0, and at most 50`)
+	case e.Do == Withhold && (len(e.Turns) != 2 || e.Turns[0] <= 0 || e.Turns[1] < e.Turns[0] || e.Turns[1].D() > time.Second):
+		return errors.New(`"turns" needs the shortest and the longest, up to a second, such as ["5ms", "30ms"]`)
 	case e.Do == Replace && e.Target.OnLearners():
 		return fmt.Errorf("replace acts on voters, not on %s", e.Target)
 	}

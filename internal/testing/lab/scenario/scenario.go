@@ -21,10 +21,13 @@ type Scenario struct {
 	Network      Network  `json:"network"`
 	Learners     int      `json:"learners"`
 	ThinLearners int      `json:"thin_learners,omitempty"`
+	Branches     Branches `json:"branches,omitzero"`
 	// NoNotaries runs the voters without notaries, and has the lab play their operator.
 	NoNotaries bool `json:"no_notaries,omitempty"`
 	// Retain is how much log each node keeps; zero keeps everything.
 	Retain Size `json:"retain,omitempty"`
+	// Bounds are given to "tally bounds" before the load, each as NAME=N.
+	Bounds []string `json:"bounds,omitempty"`
 	// VoterDiskMiB caps the MiB that each voter's disk takes in a second; zero is no cap.
 	VoterDiskMiB float64 `json:"voter_disk_mib,omitempty"`
 	Load         Traffic `json:"load"`
@@ -77,6 +80,8 @@ type Traffic struct {
 	Zipf              float64 `json:"zipf"`
 	ResendFraction    float64 `json:"resend_fraction"`
 	OverdraftFraction float64 `json:"overdraft_fraction"`
+	// ReferenceFraction of the transfers each have a new reference, dated the day on which the run began.
+	ReferenceFraction float64 `json:"reference_fraction,omitempty"`
 }
 
 // RateStep sets the offered rate from At on.

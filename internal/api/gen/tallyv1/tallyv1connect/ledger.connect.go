@@ -32,10 +32,14 @@ const (
 	LedgerServiceTransferProcedure = "/tally.v1.LedgerService/Transfer"
 	// LedgerServiceGetBalanceProcedure is the procedure name of the LedgerService's GetBalance RPC.
 	LedgerServiceGetBalanceProcedure = "/tally.v1.LedgerService/GetBalance"
+	// LedgerServiceListAccountsProcedure is the procedure name of the LedgerService's ListAccounts RPC.
+	LedgerServiceListAccountsProcedure = "/tally.v1.LedgerService/ListAccounts"
 	// LedgerServiceGetHistoryProcedure is the procedure name of the LedgerService's GetHistory RPC.
 	LedgerServiceGetHistoryProcedure = "/tally.v1.LedgerService/GetHistory"
 	// LedgerServiceSeekHistoryProcedure is the procedure name of the LedgerService's SeekHistory RPC.
 	LedgerServiceSeekHistoryProcedure = "/tally.v1.LedgerService/SeekHistory"
+	// LedgerServiceFollowProcedure is the procedure name of the LedgerService's Follow RPC.
+	LedgerServiceFollowProcedure = "/tally.v1.LedgerService/Follow"
 	// LedgerServiceFindTimeProcedure is the procedure name of the LedgerService's FindTime RPC.
 	LedgerServiceFindTimeProcedure = "/tally.v1.LedgerService/FindTime"
 	// LedgerServiceFindReferenceProcedure is the procedure name of the LedgerService's FindReference
@@ -76,6 +80,13 @@ var (
 			Procedure:  LedgerServiceGetBalanceProcedure,
 		}
 	})
+	ledgerServiceListAccountsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ListAccounts"),
+			Procedure:  LedgerServiceListAccountsProcedure,
+		}
+	})
 	ledgerServiceGetHistorySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -88,6 +99,13 @@ var (
 			StreamType: connect.StreamTypeUnary,
 			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("SeekHistory"),
 			Procedure:  LedgerServiceSeekHistoryProcedure,
+		}
+	})
+	ledgerServiceFollowSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeServer,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("Follow"),
+			Procedure:  LedgerServiceFollowProcedure,
 		}
 	})
 	ledgerServiceFindTimeSpec = sync.OnceValue(func() connect.Spec {
@@ -131,10 +149,14 @@ type LedgerServiceClient interface {
 	Transfer(context.Context, *tallyv1.TransferRequest) (*tallyv1.TransferResponse, error)
 	// GetBalance returns an account as it stands at the verified index.
 	GetBalance(context.Context, *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error)
+	// ListAccounts returns a page of the accounts at a state hash, in the order of their opening.
+	ListAccounts(context.Context, *tallyv1.ListAccountsRequest) (*tallyv1.ListAccountsResponse, error)
 	// GetHistory returns the entries that touched an account, newest first, with their proofs.
 	GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error)
 	// SeekHistory walks an account's history without sending it, to find where pages should start.
 	SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error)
+	// Follow streams what happens to accounts: an update at each state hash, which proves that nothing is missing.
+	Follow(context.Context, *tallyv1.FollowRequest) (LedgerServiceFollowClientStream, error)
 	// FindTime proves which entry is the first at or after a time.
 	FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error)
 	// FindReference returns the entry that booked a reference.
@@ -151,6 +173,26 @@ func NewLedgerServiceClient(client *connect.Client) LedgerServiceClient {
 	return &ledgerServiceClient{client: client}
 }
 
+// LedgerServiceFollowClientStream is the client stream for the LedgerService's Follow RPC.
+type LedgerServiceFollowClientStream struct {
+	stream connect.ClientStream
+}
+
+// Receive returns the next response message from the server.
+func (s LedgerServiceFollowClientStream) Receive() (*tallyv1.FollowResponse, error) {
+	var res tallyv1.FollowResponse
+	if err := s.stream.Receive(&res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+// Close releases the stream's resources. It is idempotent and is typically deferred to clean up a
+// stream abandoned before io.EOF.
+func (s LedgerServiceFollowClientStream) Close() error {
+	return s.stream.Close()
+}
+
 // LedgerServiceHandler is an implementation of the tally.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Execute submits any command of the ledger.
@@ -162,10 +204,14 @@ type LedgerServiceHandler interface {
 	Transfer(context.Context, *tallyv1.TransferRequest) (*tallyv1.TransferResponse, error)
 	// GetBalance returns an account as it stands at the verified index.
 	GetBalance(context.Context, *tallyv1.GetBalanceRequest) (*tallyv1.GetBalanceResponse, error)
+	// ListAccounts returns a page of the accounts at a state hash, in the order of their opening.
+	ListAccounts(context.Context, *tallyv1.ListAccountsRequest) (*tallyv1.ListAccountsResponse, error)
 	// GetHistory returns the entries that touched an account, newest first, with their proofs.
 	GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error)
 	// SeekHistory walks an account's history without sending it, to find where pages should start.
 	SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error)
+	// Follow streams what happens to accounts: an update at each state hash, which proves that nothing is missing.
+	Follow(context.Context, *tallyv1.FollowRequest, LedgerServiceFollowServerStream) error
 	// FindTime proves which entry is the first at or after a time.
 	FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error)
 	// FindReference returns the entry that booked a reference.
@@ -185,13 +231,30 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceOpenSpec(), Handler: adapter.open},
 		connect.Method{Spec: ledgerServiceTransferSpec(), Handler: adapter.transfer},
 		connect.Method{Spec: ledgerServiceGetBalanceSpec(), Handler: adapter.getBalance},
+		connect.Method{Spec: ledgerServiceListAccountsSpec(), Handler: adapter.listAccounts},
 		connect.Method{Spec: ledgerServiceGetHistorySpec(), Handler: adapter.getHistory},
 		connect.Method{Spec: ledgerServiceSeekHistorySpec(), Handler: adapter.seekHistory},
+		connect.Method{Spec: ledgerServiceFollowSpec(), Handler: adapter.follow},
 		connect.Method{Spec: ledgerServiceFindTimeSpec(), Handler: adapter.findTime},
 		connect.Method{Spec: ledgerServiceFindReferenceSpec(), Handler: adapter.findReference},
 		connect.Method{Spec: ledgerServiceGetHoldSpec(), Handler: adapter.getHold},
 		connect.Method{Spec: ledgerServiceGetMandateSpec(), Handler: adapter.getMandate},
 	)
+}
+
+// LedgerServiceFollowServerStream is the server stream for the LedgerService's Follow RPC.
+type LedgerServiceFollowServerStream struct {
+	stream connect.ServerStream
+}
+
+// SendHeaders flushes the response headers without a message. The first Send does this implicitly.
+func (s LedgerServiceFollowServerStream) SendHeaders() error {
+	return s.stream.SendHeaders()
+}
+
+// Send sends a response message to the client.
+func (s LedgerServiceFollowServerStream) Send(res *tallyv1.FollowResponse) error {
+	return s.stream.Send(res)
 }
 
 // UnimplementedLedgerServiceHandler returns CodeUnimplemented from all methods.
@@ -213,12 +276,20 @@ func (UnimplementedLedgerServiceHandler) GetBalance(context.Context, *tallyv1.Ge
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetBalance is not implemented")
 }
 
+func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *tallyv1.ListAccountsRequest) (*tallyv1.ListAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.ListAccounts is not implemented")
+}
+
 func (UnimplementedLedgerServiceHandler) GetHistory(context.Context, *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetHistory is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) SeekHistory(context.Context, *tallyv1.SeekHistoryRequest) (*tallyv1.SeekHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.SeekHistory is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) Follow(context.Context, *tallyv1.FollowRequest, LedgerServiceFollowServerStream) error {
+	return connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.Follow is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) FindTime(context.Context, *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error) {
@@ -273,6 +344,14 @@ func (c *ledgerServiceClient) GetBalance(ctx context.Context, req *tallyv1.GetBa
 	return &res, nil
 }
 
+func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *tallyv1.ListAccountsRequest) (*tallyv1.ListAccountsResponse, error) {
+	var res tallyv1.ListAccountsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceListAccountsSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
 func (c *ledgerServiceClient) GetHistory(ctx context.Context, req *tallyv1.GetHistoryRequest) (*tallyv1.GetHistoryResponse, error) {
 	var res tallyv1.GetHistoryResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetHistorySpec(), req, &res); err != nil {
@@ -287,6 +366,14 @@ func (c *ledgerServiceClient) SeekHistory(ctx context.Context, req *tallyv1.Seek
 		return nil, err
 	}
 	return &res, nil
+}
+
+func (c *ledgerServiceClient) Follow(ctx context.Context, req *tallyv1.FollowRequest) (LedgerServiceFollowClientStream, error) {
+	stream, err := c.client.CallServerStream(ctx, ledgerServiceFollowSpec(), req)
+	if err != nil {
+		return LedgerServiceFollowClientStream{}, err
+	}
+	return LedgerServiceFollowClientStream{stream: stream}, nil
 }
 
 func (c *ledgerServiceClient) FindTime(ctx context.Context, req *tallyv1.FindTimeRequest) (*tallyv1.FindTimeResponse, error) {
@@ -371,6 +458,18 @@ func (h ledgerServiceHandler) getBalance(ctx context.Context, _ connect.Spec, st
 	return stream.Send(res)
 }
 
+func (h ledgerServiceHandler) listAccounts(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ListAccountsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListAccounts(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
 func (h ledgerServiceHandler) getHistory(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
 	var req tallyv1.GetHistoryRequest
 	if err := stream.Receive(&req); err != nil {
@@ -393,6 +492,14 @@ func (h ledgerServiceHandler) seekHistory(ctx context.Context, _ connect.Spec, s
 		return err
 	}
 	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) follow(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.FollowRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	return h.svc.Follow(ctx, &req, LedgerServiceFollowServerStream{stream: stream})
 }
 
 func (h ledgerServiceHandler) findTime(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {

@@ -1,0 +1,33 @@
+package tally.client;
+
+import java.security.cert.X509Certificate;
+import java.util.Arrays;
+import java.util.List;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+
+/** What a TLS certificate says of its holder. The tenure tells a name's successive holders apart. */
+record Identity(String name, List<String> roles, long tenure) {
+  private static final long BACKDATED_SECONDS = 24 * 60 * 60;
+
+  static Identity of(X509Certificate certificate) {
+    X500Name subject = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+    long issued = certificate.getNotBefore().toInstant().getEpochSecond() + BACKDATED_SECONDS;
+    long tenure = values(subject, BCStyle.SERIALNUMBER).stream().mapToLong(Long::parseLong).findFirst().orElse(issued);
+    return new Identity(String.join("", values(subject, BCStyle.CN)), values(subject, BCStyle.OU), tenure);
+  }
+
+  private static List<String> values(X500Name subject, ASN1ObjectIdentifier type) {
+    return Arrays.stream(subject.getRDNs()).flatMap(part -> Arrays.stream(part.getTypesAndValues()))
+        .filter(each -> each.getType().equals(type)).map(each -> each.getValue().toString()).toList();
+  }
+
+  boolean isNode() {
+    return roles.contains("voter") || roles.contains("learner");
+  }
+
+  boolean readsAll() {
+    return isNode() || roles.contains("reader");
+  }
+}

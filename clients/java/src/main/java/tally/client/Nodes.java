@@ -1,0 +1,191 @@
+package tally.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import tally.verify.ProofException;
+import tally.verify.Trust;
+
+/** Chooses the nodes that a read goes to, and turns to the next when one fails, lies or is slow. */
+final class Nodes implements AutoCloseable {
+  private static final Duration HEDGE = Duration.ofMillis(250);
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** One node's part in a read. It returns only what it has verified. */
+  interface Question<T> {
+    T put(Node node) throws IOException, ProofException, InterruptedException;
+  }
+
+  final Dialer dialer;
+  final Trust trust;
+  private final Executor threads;
+  private final Map<Target, Node> known = new ConcurrentHashMap<>();
+  private volatile Target favourite = Target.anyAt("");
+  private volatile boolean closed;
+
+  Nodes(Dialer dialer, Trust trust, Executor threads) {
+    this.dialer = dialer;
+    this.trust = trust;
+    this.threads = threads;
+  }
+
+  Node node(Target target) {
+    Node node = known.computeIfAbsent(target, at -> new Node(at, dialer, trust, threads));
+    if (closed) {
+      node.close();
+    }
+    return node;
+  }
+
+  List<Target> voters() {
+    return trust.membership().seats().stream().map(Target::of).toList();
+  }
+
+  /** The learners of the connection file, or else the voters. */
+  List<Target> readers() {
+    List<String> learners = dialer.settings().learners();
+    return learners.isEmpty() ? everybody() : learners.stream().distinct().map(Target::anyAt).toList();
+  }
+
+  List<Target> everybody() {
+    List<Target> voters = voters();
+    Stream<String> listed = Stream.concat(dialer.settings().voters().stream(), dialer.settings().learners().stream())
+        .distinct().filter(address -> voters.stream().noneMatch(voter -> voter.address().equals(address)));
+    return Stream.concat(voters.stream(), listed.map(Target::anyAt)).toList();
+  }
+
+  /** Fails once nothing more may be asked. */
+  void checkUsable() throws TallyException {
+    if (trust.conflict().isPresent()) {
+      throw new UnverifiedException(trust.conflict().get());
+    }
+    if (closed) {
+      throw new RetryableException("the client is closed");
+    }
+  }
+
+  static boolean isLie(Throwable failure) {
+    return failure instanceof ProofException && !(failure instanceof ProofException.Retired);
+  }
+
+  /** Returns the first answer that verifies. */
+  <T> T ask(List<Target> targets, Deadline deadline, Question<T> question) throws TallyException {
+    Race<T> race = new Race<>(question);
+    List<Target> order = new ArrayList<>(targets);
+    Collections.rotate(order, -Math.max(0, order.indexOf(favourite)));
+    order.forEach(race::enter);
+    try {
+      return race.run(deadline);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RetryableException("the read was interrupted");
+    } finally {
+      race.running.keySet().forEach(attempt -> attempt.cancel(true));
+    }
+  }
+
+  /** Returns an answer that no proof covers, once two voters have given it. */
+  <T> T askTwoVoters(Deadline deadline, Question<T> question) throws TallyException {
+    Map<T, Target> firstToSay = new ConcurrentHashMap<>();
+    return ask(voters(), deadline, node -> {
+      T answer = question.put(node);
+      if (firstToSay.computeIfAbsent(answer, said -> node.target).equals(node.target)) {
+        throw new IOException("no second voter has given the same answer");
+      }
+      return answer;
+    });
+  }
+
+  /** One read. A node that has failed gets another turn after a pause, and one that has lied or refused gets none. */
+  private final class Race<T> {
+    private record Turn(Target target, Deadline notBefore) {}
+
+    private final Question<T> question;
+    private final CompletionService<T> attempts = new ExecutorCompletionService<>(threads);
+    private final Map<Future<T>, Target> running = new HashMap<>();
+    private final Deque<Turn> waiting = new ArrayDeque<>();
+    private final Map<Target, String> problems = new LinkedHashMap<>();
+    private final Set<Target> liars = new HashSet<>();
+
+    Race(Question<T> question) {
+      this.question = question;
+    }
+
+    void enter(Target target) {
+      if (problems.putIfAbsent(target, target.address() + ": no answer") == null) {
+        waiting.add(new Turn(target, Deadline.after(Duration.ZERO)));
+      }
+    }
+
+    T run(Deadline deadline) throws TallyException, InterruptedException {
+      Deadline hedge = Deadline.after(Duration.ZERO);
+      for (checkUsable(); !deadline.passed() && !(waiting.isEmpty() && running.isEmpty()); checkUsable()) {
+        long untilNext = waiting.isEmpty() ? HEDGE.toNanos() : Math.max(hedge.left(), waiting.peek().notBefore.left());
+        if (untilNext <= 0) {
+          Target target = waiting.remove().target;
+          running.put(attempts.submit(() -> question.put(node(target))), target);
+          hedge = Deadline.after(HEDGE);
+          continue;
+        }
+        Future<T> ended = attempts.poll(Math.min(untilNext, deadline.left()), TimeUnit.NANOSECONDS);
+        if (ended != null) {
+          Target target = running.remove(ended);
+          try {
+            T answer = ended.get();
+            favourite = target;
+            return answer;
+          } catch (ExecutionException e) {
+            failed(target, e.getCause());
+            hedge = Deadline.after(Duration.ZERO);
+          }
+        }
+      }
+      String why = String.join("; ", problems.values());
+      throw liars.isEmpty() ? new RetryableException("no node could answer: " + why) : new UnverifiedException("no answer verifies: " + why);
+    }
+
+    private void failed(Target target, Throwable cause) throws RefusedException {
+      problems.put(target, target.address() + ": " + (cause instanceof RuntimeException ? cause : cause.getMessage()));
+      int code = cause instanceof Node.Failure failure ? failure.code : 0;
+      if (!target.isVoter() && (code == Node.Failure.UNAVAILABLE || cause instanceof ProofException)) {
+        node(target).tryAnotherConnection();
+      }
+      if (code == Node.Failure.PERMISSION_DENIED && target.isVoter()) {
+        throw new RefusedException("denied", cause.getMessage());
+      } else if (code == Node.Failure.PERMISSION_DENIED || code == Node.Failure.OUT_OF_RANGE) {
+        voters().forEach(this::enter); // A learner's refusal proves nothing, and a voter may have what it has pruned.
+      } else if (isLie(cause)) {
+        Tally.LOG.log(System.Logger.Level.WARNING, "an answer failed verification: {0}", problems.get(target));
+        liars.add(target);
+      } else {
+        if (target.isVoter()) {
+          voters().forEach(this::enter); // Its seat may have moved meanwhile.
+        }
+        waiting.add(new Turn(target, Deadline.after(PAUSE)));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    known.values().forEach(Node::close);
+  }
+}

@@ -1,0 +1,98 @@
+// The user's TLS key, and the authorities and revocations in its folder.
+import { X509Certificate } from 'node:crypto';
+import { existsSync } from 'node:fs';
+import { resolve } from 'node:path';
+import { type SecureContext, createSecureContext } from 'node:tls';
+import { AsnConvert } from '@peculiar/asn1-schema';
+import { CertificateList } from '@peculiar/asn1-x509';
+import { messageOf } from './errors.js';
+import { type Settings, readText } from './settings.js';
+import { hex, sha256, utf8 } from './verify/wire.js';
+
+const BACKDATED_SECONDS = 24 * 60 * 60;
+
+/** What a TLS certificate says of its holder. The tenure tells a name's successive holders apart. */
+export interface Identity {
+  readonly name: string;
+  readonly roles: string[];
+  readonly tenure: number;
+}
+
+interface Loaded {
+  identity: Identity;
+  context: SecureContext;
+  /** The Unix time of each revocation, by serial number. */
+  revoked: Map<bigint, number>;
+}
+
+export const isNode = ({ roles }: Identity): boolean => roles.includes('voter') || roles.includes('learner');
+const serial = (digits: string): bigint => BigInt(`0x${digits}`);
+
+function identityOf(certificate: X509Certificate): Identity {
+  const { CN, OU, serialNumber } = certificate.toLegacyObject().subject as unknown as Record<string, string | string[] | undefined>;
+  return { name: String(CN), roles: [OU ?? []].flat(), tenure: Number(serialNumber ?? Date.parse(certificate.validFrom) / 1000 + BACKDATED_SECONDS) };
+}
+
+function blocks(pem: string, label: string): Buffer[] {
+  return [...pem.matchAll(new RegExp(`-----BEGIN ${label}-----([^-]+)-----END`, 'g'))].map((block) => Buffer.from(block[1], 'base64'));
+}
+
+function revocations(ca: string, learned: string): Loaded['revoked'] {
+  const listed = blocks(ca, 'X509 CRL').flatMap((der) => [...(AsnConvert.parse(der, CertificateList).tbsCertList.revokedCertificates ?? [])]);
+  const filed = listed.map((each) => [hex(new Uint8Array(each.userCertificate)), each.revocationDate.getTime().getTime() / 1000] as const);
+  const logged = Object.entries((JSON.parse(learned) as { trust?: { revoked?: Record<string, number> } }).trust?.revoked ?? {});
+  return new Map([...filed, ...logged].sort((a, b) => a[1] - b[1]).map(([digits, time]) => [serial(digits), time])); // The latest time counts.
+}
+
+/** Each new connection uses the files as they then are. */
+export class Credentials {
+  #texts = '';
+  #loaded: Loaded;
+
+  constructor(private readonly settings: Settings) {
+    this.#loaded = this.#load();
+  }
+
+  get identity(): Identity {
+    return this.#loaded.identity;
+  }
+
+  context(): SecureContext {
+    try {
+      this.#loaded = this.#load(this.#loaded);
+    } catch (error) {
+      process.emitWarning(`keeping the credential that is in use: ${messageOf(error)}`, 'Tally');
+    }
+    return this.#loaded.context;
+  }
+
+  #load(before?: Loaded): Loaded {
+    const { credential, ca } = this.settings;
+    const learnedFile = resolve(ca, '..', 'trust.json');
+    const [own, authorities, learned] = [readText(credential), readText(ca), existsSync(learnedFile) ? readText(learnedFile) : '{}'];
+    if (before && this.#texts === own + authorities + learned) return before;
+    this.#texts = own + authorities + learned;
+    try {
+      const identity = identityOf(new X509Certificate(own));
+      if (before && before.identity.name !== identity.name) throw new Error(`it is now that of ${identity.name}`);
+      const roots = blocks(authorities, 'CERTIFICATE').map((der) => new X509Certificate(der).toString());
+      if (roots.length === 0) throw new Error('there is no authority');
+      const context = createSecureContext({ cert: own, key: own, ca: roots, minVersion: 'TLSv1.3' });
+      return { identity, context, revoked: revocations(authorities, learned) };
+    } catch (cause) {
+      throw new Error(`cannot use ${credential} with ${ca} and any trust.json beside it: ${messageOf(cause)}`, { cause });
+    }
+  }
+
+  /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
+  judge(certificate: X509Certificate): Identity {
+    const [node, { revoked }] = [identityOf(certificate), this.#loaded];
+    const nameRevoked = revoked.get(serial(hex(sha256(utf8(`tally revoked name\0${node.name}`)).subarray(0, 16)))) ?? 0;
+    // The time 1 only marks a name as used.
+    if (revoked.has(serial(certificate.serialNumber)) || (nameRevoked > 1 && node.tenure <= nameRevoked)) {
+      throw new Error(`the certificate of ${node.name} is revoked`);
+    }
+    if (!isNode(node)) throw new Error(`${node.name} answers there, and is neither a voter nor a learner`);
+    return node;
+  }
+}

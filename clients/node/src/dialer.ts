@@ -1,0 +1,94 @@
+// Opens authenticated connections to the nodes of one cluster.
+import { once } from 'node:events';
+import type { Socket } from 'node:net';
+import { connect } from 'node:tls';
+import { SocksClient } from 'socks';
+import { Credentials } from './credentials.js';
+import { messageOf } from './errors.js';
+import { Frames } from './frames.js';
+import type { Settings } from './settings.js';
+import { concat, sized, u8, utf8 } from './verify/wire.js';
+
+const TIMEOUT = 6000;
+const MAX_HEAD = 8192;
+const HTTP = 'http/1.1';
+
+/** Where a call goes. With no voter's name, any node of the cluster may answer there. */
+export interface Target {
+  readonly address: string;
+  readonly voter?: string;
+}
+
+export const nameOf = ({ address, voter }: Target): string => (voter ? `${voter} at ${address}` : address);
+
+function split(address: string): { host: string; port: number } {
+  const colon = address.lastIndexOf(':');
+  return { host: address.slice(0, colon).replace(/[[\]]/g, ''), port: Number(address.slice(colon + 1)) };
+}
+
+async function through(url: URL, address: string): Promise<Socket> {
+  const proxy = { type: 5 as const, ...split(url.host), userId: decodeURIComponent(url.username), password: decodeURIComponent(url.password) };
+  return (await SocksClient.createConnection({ proxy, command: 'connect', destination: split(address), timeout: TIMEOUT })).socket;
+}
+
+export class Dialer {
+  readonly credentials: Credentials;
+  closed = false;
+  readonly #open = new Set<Frames>();
+
+  constructor(readonly settings: Settings) {
+    this.credentials = new Credentials(settings);
+  }
+
+  async dial({ address, voter }: Target, protocol: string): Promise<Frames> {
+    const way = this.settings.proxy ? { socket: await through(new URL(this.settings.proxy), address) } : split(address);
+    const socket = connect({ ...way, secureContext: this.credentials.context(), ALPNProtocols: [protocol], checkServerIdentity: () => undefined });
+    const frames = new Frames(socket.setNoDelay());
+    this.#open.add(frames);
+    // Whoever reads gets the error too.
+    for (const event of ['error', 'close']) socket.on(event, () => this.#open.delete(frames));
+    const timer = setTimeout(() => frames.close('it does not answer'), TIMEOUT);
+    try {
+      if (this.closed) throw new Error('the client is closed');
+      await once(socket, 'secureConnect');
+      const peer = this.credentials.judge(socket.getPeerX509Certificate()!);
+      if (voter && !(peer.name === voter && peer.roles.includes('voter'))) throw new Error(`${peer.name} answers there, and not that voter`);
+      if (protocol !== HTTP) await this.#greet(frames);
+      return frames;
+    } catch (error) {
+      frames.close();
+      throw error;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Names the cluster. The node answers with the reason why it refuses, or with none. */
+  async #greet(frames: Frames): Promise<void> {
+    const { cluster } = this.settings.genesis;
+    frames.socket.write(concat(u8(0, cluster.length), utf8(cluster)));
+    const length = await frames.take(2).catch((cause: unknown) => {
+      throw new Error(`it did not accept the connection; this credential may be revoked or expired: ${messageOf(cause)}`, { cause });
+    });
+    const reason = await frames.take(length.readUInt16BE());
+    if (reason.length) throw new Error(`it refuses: ${reason.toString()}`);
+  }
+
+  /** Starts a call whose answer is a stream, in the Connect protocol. Under HTTP/1.0 its frames follow the head as they are. */
+  async stream(target: Target, method: string, request: Uint8Array): Promise<Frames> {
+    const [frames, body] = [await this.dial(target, HTTP), concat(u8(0), sized(request))];
+    const headers = `Content-Type: application/connect+proto\r\nContent-Length: ${body.length}\r\nTally-Cluster: ${this.settings.genesis.cluster}\r\n`;
+    frames.socket.write(concat(utf8(`POST /tally.v1.${method} HTTP/1.0\r\n${headers}\r\n`), body));
+    frames.silence = TIMEOUT;
+    let head = '';
+    while (!head.endsWith('\r\n\r\n') && head.length < MAX_HEAD) head += (await frames.take(1)).toString();
+    if (head.startsWith('HTTP/1.0 200 ')) return frames;
+    frames.close();
+    throw new Error(`it answers ${head.split('\r')[0]}`);
+  }
+
+  close(): void {
+    this.closed = true;
+    for (const frames of this.#open) frames.close();
+  }
+}

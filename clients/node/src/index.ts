@@ -1,0 +1,7 @@
+// Pays, reads balances and follows movements in a Tally cluster, and verifies every answer.
+export { Tally } from './client.js';
+export { RefusedError, RetryableError, TallyError, UnknownOutcomeError, UnverifiedError } from './errors.js';
+export type { Movement, Posting } from './movements.js';
+export type { Payment } from './payment.js';
+export type { Receipt } from './receipt.js';
+export type { Balance } from './rows.js';

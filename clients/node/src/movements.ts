@@ -1,0 +1,69 @@
+// Describes proved lines, from the bytes of the commands that made them.
+import type { Entry } from './tally/v1/common_pb.js';
+import type { Line } from './tally/v1/proof_pb.js';
+import { Decoder, EMPTY, view } from './verify/wire.js';
+
+const [OPEN, TRANSFER, LEGS, HOLD, RETURN, REFERENCED] = [1, 2, 3, 4, 8, 14];
+const ENDS_OF_HOLDS = [5, 6, 20, 21];
+/** The bytes before the command, in a file's line and in a run's. */
+const LINE_HEADS: Record<number, number> = { 16: 44, 18: 16 };
+const HOLD_ACCOUNTS_IN_RESULT = 18;
+
+/** What one entry did to one account. The balance and the held amount are those after it. */
+export interface Movement {
+  readonly account: bigint;
+  readonly index: bigint;
+  readonly time: Date;
+  readonly change: bigint;
+  readonly balance: bigint;
+  readonly held: bigint;
+  /** It is another owner's legs, or the expiry of holds, and the later fields are empty. */
+  readonly hidden: boolean;
+  readonly submitter: string;
+  readonly reference: string;
+  /** The account on the other side, if there is just one. */
+  readonly counterparty?: bigint;
+  readonly attachment: Uint8Array;
+  /** The attachment as text. */
+  readonly memo: string;
+}
+
+/** What one entry did to the accounts that are followed. */
+export interface Posting {
+  readonly index: bigint;
+  /** In the order of their accounts. */
+  readonly movements: Movement[];
+  /** Where to resume after this entry. Store it in the transaction that stores the movements. */
+  readonly cursor: string;
+}
+
+/** There is no entry if it is hidden. */
+export function movement(account: bigint, index: bigint, timeMs: bigint, { change, balance, held }: Line, entry?: Entry): Movement {
+  const proved = { account, index, time: new Date(Number(timeMs)), change, balance, held };
+  if (!entry) return { ...proved, hidden: true, submitter: '', reference: '', attachment: EMPTY, memo: '' };
+  const { submitter, command, attachment, result } = entry;
+  const d = new Decoder(command, 1);
+  let [operation, reference] = [d.u8(), ''];
+  if (operation in LINE_HEADS) operation = d.skip(LINE_HEADS[operation]).u8();
+  if (operation === REFERENCED) [reference, operation] = [d.text(), d.skip(8).u8()];
+  const counterparty = counterpartyOf(account, operation, d, result);
+  // The copy lets go of the answer that the attachment lies in.
+  return { ...proved, hidden: false, submitter, reference, counterparty, attachment: new Uint8Array(attachment), memo: view(attachment).toString() };
+}
+
+function counterpartyOf(account: bigint, operation: number, d: Decoder, result: Uint8Array): bigint | undefined {
+  if (operation === OPEN) {
+    const [first, count, from, amount] = [d.u64(), d.u32(), d.skip(1).u64(), d.i64()];
+    if (amount === 0n || (account === from && count > 1)) return undefined;
+    return account === from ? first : from;
+  }
+  if (operation === RETURN) d.skip(d.u32()).skip(d.u32() + 8); // The payment's submitter and reference come before its accounts.
+  if ([TRANSFER, HOLD, RETURN].includes(operation)) return d.u64() ^ d.u64() ^ account;
+  if (operation === LEGS) {
+    const legs = Array.from({ length: d.u32() }, () => ({ from: d.u64(), to: d.u64(), payee: d.skip(8).sized() }));
+    const others = new Set(legs.filter(({ from, to }) => from === account || to === account).map(({ from, to }) => from ^ to ^ account));
+    return others.size === 1 ? [...others][0] : undefined;
+  }
+  const both = ENDS_OF_HOLDS.includes(operation) && new Decoder(result, HOLD_ACCOUNTS_IN_RESULT).u64();
+  return both ? both ^ account : undefined;
+}

@@ -1,0 +1,144 @@
+// Chooses the nodes that a read goes to, and turns to the next when one fails, lies or is slow.
+import { isDeepStrictEqual } from 'node:util';
+import { type Dialer, type Target, nameOf } from './dialer.js';
+import { RefusedError, RetryableError, UnverifiedError, describe, messageOf } from './errors.js';
+import { Node, NodeError, OUT_OF_RANGE, PERMISSION_DENIED, UNAVAILABLE } from './node.js';
+import { Trust } from './verify/trust.js';
+import { ProofError, RetiredError } from './verify/wire.js';
+
+export const PAUSE = 100;
+const HEDGE = 250;
+
+/** One node's part in a read. It returns only what it has verified. */
+type Question<T> = (node: Node) => Promise<T>;
+
+export const isLie = (error: unknown): boolean => error instanceof ProofError && !(error instanceof RetiredError);
+
+export function warnIfLie(target: Target, error: unknown): void {
+  if (isLie(error)) process.emitWarning(`an answer of ${nameOf(target)} failed verification: ${messageOf(error)}`, 'Tally');
+}
+
+/** The error of a call that no node has served. */
+export function failureOf(problems: Map<string, unknown>): Error {
+  const why = describe(problems);
+  return [...problems.values()].some(isLie) ? new UnverifiedError(`no answer verifies: ${why}`) : new RetryableError(`no node could answer: ${why}`);
+}
+
+export class Nodes {
+  readonly trust: Trust;
+  readonly #known = new Map<string, Node>();
+  #favourite = '';
+
+  constructor(readonly dialer: Dialer) {
+    this.trust = new Trust(dialer.settings.genesis);
+  }
+
+  node(target: Target): Node {
+    const node = this.#known.get(nameOf(target)) ?? new Node(target, this.dialer, this.trust);
+    this.#known.set(nameOf(target), node);
+    return node;
+  }
+
+  voters(): Target[] {
+    return this.trust.membership.seats.map(({ address, identity }) => ({ address, voter: identity }));
+  }
+
+  readers(): Target[] {
+    const { learners } = this.dialer.settings;
+    return learners.length ? learners.map((address) => ({ address })) : this.everybody();
+  }
+
+  everybody(): Target[] {
+    const { voters, learners } = this.dialer.settings;
+    const all = [...this.voters(), ...[...voters, ...learners].map((address) => ({ address }))];
+    return all.filter((target) => all.find(({ address }) => address === target.address) === target);
+  }
+
+  checkUsable(): void {
+    if (this.trust.conflict) throw new UnverifiedError(this.trust.conflict);
+    if (this.dialer.closed) throw new RetryableError('the client is closed');
+  }
+
+  /** Returns the first answer that verifies. */
+  async ask<T>(targets: Target[], timeout: number, question: Question<T>): Promise<T> {
+    const race = new Race(this, question);
+    race.enter([...targets.filter((target) => nameOf(target) === this.#favourite), ...targets]);
+    const { target, answer } = await race.run(performance.now() + timeout);
+    this.#favourite = nameOf(target);
+    return answer;
+  }
+
+  /** Returns an answer that no proof covers, once two voters have given it. */
+  askTwoVoters<T>(timeout: number, question: Question<T>): Promise<T> {
+    const said = new Map<Node, T>();
+    return this.ask(this.voters(), timeout, async (node) => {
+      const answer = await question(node);
+      const agreeing = [...said.set(node, answer).values()].filter((other) => isDeepStrictEqual(other, answer));
+      if (agreeing.length < 2) throw new Error('no second voter has given the same answer');
+      return answer;
+    });
+  }
+}
+
+/** One read. A node that has failed gets another turn after a pause, and one that has lied or refused gets none. */
+class Race<T> {
+  readonly #waiting: { target: Target; notBefore: number }[] = [];
+  readonly #ended: ({ target: Target; answer: T } | { target: Target; error: unknown })[] = [];
+  readonly #problems = new Map<string, unknown>();
+  #wake: (() => void) | undefined;
+
+  constructor(private readonly nodes: Nodes, private readonly question: Question<T>) {}
+
+  enter(targets: Target[]): void {
+    for (const target of targets) {
+      if (this.#problems.has(nameOf(target))) continue;
+      this.#problems.set(nameOf(target), 'no answer');
+      this.#waiting.push({ target, notBefore: 0 });
+    }
+  }
+
+  async run(deadline: number): Promise<{ target: Target; answer: T }> {
+    for (let hedge = 0, running = 0; ; ) {
+      this.nodes.checkUsable();
+      const [now, ended] = [performance.now(), this.#ended.shift()];
+      const nextTurn = this.#waiting.length ? Math.max(hedge, this.#waiting[0].notBefore) : now + HEDGE;
+      if (ended) {
+        if ('answer' in ended) return ended;
+        this.#failed(ended.target, ended.error);
+        [hedge, running] = [0, running - 1];
+      } else if (now >= deadline || running + this.#waiting.length === 0) {
+        throw failureOf(this.#problems);
+      } else if (nextTurn <= now) {
+        void this.#attempt(this.#waiting.shift()!.target);
+        [hedge, running] = [now + HEDGE, running + 1];
+      } else {
+        const timer = setTimeout(() => this.#wake?.(), Math.min(nextTurn, deadline) - now);
+        await new Promise<void>((resolve) => (this.#wake = resolve));
+        clearTimeout(timer);
+      }
+    }
+  }
+
+  async #attempt(target: Target): Promise<void> {
+    try {
+      this.#ended.push({ target, answer: await this.question(this.nodes.node(target)) });
+    } catch (error) {
+      this.#ended.push({ target, error });
+    }
+    this.#wake?.();
+  }
+
+  #failed(target: Target, error: unknown): void {
+    this.#problems.set(nameOf(target), error);
+    warnIfLie(target, error);
+    const code = error instanceof NodeError ? error.code : 0;
+    if (!target.voter && (code === UNAVAILABLE || error instanceof ProofError)) this.nodes.node(target).tryAnotherConnection();
+    if (code === PERMISSION_DENIED && target.voter) throw new RefusedError('denied', messageOf(error));
+    if (code === PERMISSION_DENIED || code === OUT_OF_RANGE) {
+      this.enter(this.nodes.voters()); // A learner's refusal proves nothing, and a voter may have what it has pruned.
+    } else if (!isLie(error)) {
+      if (target.voter) this.enter(this.nodes.voters()); // Its seat may have moved meanwhile.
+      this.#waiting.push({ target, notBefore: performance.now() + PAUSE });
+    }
+  }
+}

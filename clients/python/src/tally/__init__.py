@@ -1,0 +1,20 @@
+"""Pays, reads balances and follows movements in a Tally cluster, and verifies every answer. Start at Tally."""
+
+from ._client import Tally
+from ._errors import RefusedError, RetryableError, TallyError, UnknownOutcomeError, UnverifiedError
+from ._movements import Movement, Posting
+from ._receipt import Receipt
+from ._rows import Balance
+
+__all__ = [
+    "Balance",
+    "Movement",
+    "Posting",
+    "Receipt",
+    "RefusedError",
+    "RetryableError",
+    "Tally",
+    "TallyError",
+    "UnknownOutcomeError",
+    "UnverifiedError",
+]

@@ -1,0 +1,105 @@
+import asyncio
+import datetime
+from collections.abc import AsyncGenerator, Iterable
+from os import PathLike
+from pathlib import Path
+from typing import Self
+
+from . import _reads
+from ._call import Call
+from ._dialer import Dialer
+from ._errors import RefusedError
+from ._follower import Follower
+from ._lookout import look_out
+from ._movements import Posting
+from ._nodes import Nodes
+from ._payer import payment_tasks
+from ._payment import encode_payment, whole
+from ._receipt import Receipt
+from ._router import Router
+from ._rows import Balance
+from ._settings import Settings
+
+
+class Tally:
+    """A member's connection to a cluster. It returns only what two voters have signed.
+
+    Make one inside the event loop, and share it between that loop's tasks.
+    """
+
+    def __init__(self, folder: str | PathLike[str], *, timeout: float = 10) -> None:
+        """Reads a user's folder, or its connection.json. Nodes are dialled when they are needed. Each call may take so many seconds."""
+        if not timeout > 0:
+            raise ValueError("the timeout must be positive")
+        self._timeout = timeout
+        self._nodes = Nodes(Dialer(Settings(Path(folder))))
+        self._router = Router(timeout)
+        self._lookout = asyncio.get_running_loop().create_task(look_out(self._nodes, self._router.is_stranded))
+        self._paying: list[asyncio.Task[None]] = []  # A client that only reads leaves the voters alone.
+
+    @property
+    def cluster(self) -> str:
+        return self._nodes.trust.genesis.cluster
+
+    async def pay(
+        self,
+        source: int,
+        target: int,
+        amount: int,
+        *,
+        reference: str,
+        date: datetime.date | None = None,
+        payee: str = "",
+        memo: str = "",
+        id: str | None = None,
+    ) -> Receipt:
+        """Books a payment, or finds that it was booked before. Payments that are under way together may be booked in any order.
+
+        The ledger books an owner's reference once. A resend must have the same date. If a payee is given, it must own the target.
+        Raises RefusedError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling the call does not stop the payment.
+        After an UnknownOutcomeError, give its id: all calls with one id and payment are one entry, with one outcome.
+        """
+        identity = self._nodes.dialer.credentials.identity
+        call = Call(encode_payment(source, target, amount, reference, date, payee), str.encode(memo), identity.name, id)
+        self._nodes.check_usable()
+        if "client" not in identity.roles:
+            raise RefusedError("denied", f"{identity.name} cannot pay: that takes the role client")
+        if not self._paying:
+            self._paying = [asyncio.create_task(task) for task in payment_tasks(self._nodes, self._router, self._timeout)]
+        self._router.add(call)
+        return await call.future
+
+    async def balance(self, account: int, *, min_index: int | None = None) -> Balance:
+        """Proves an account in a state that has every payment which anybody made before this call.
+
+        With min_index, any state of at least so many entries will do, which needs no voter. To read your own payment, give its index + 1.
+        Raises RefusedError with "no_account" if it is proved not to be open, and "denied" if it is another owner's.
+        """
+        whole("an account", account)
+        whole("an index", min_index or 0)
+        found = await self._nodes.ask(self._nodes.readers(), self._timeout, lambda node: _reads.balance(node, account, min_index))
+        if found is None:
+            raise RefusedError("no_account", f"account {account} is not open")
+        return found
+
+    def follow(self, accounts: Iterable[int], cursor: str = "") -> AsyncGenerator[Posting, None]:
+        """Yields the proved movements of up to 100,000 accounts, in the log's order, with no gap and no repeat.
+
+        It starts after the posting that had the cursor, or else at the start of the log. After an error, follow again from the last cursor.
+        """
+        return Follower(self._nodes, accounts, cursor, self._timeout).postings()
+
+    async def close(self) -> None:
+        """Ends every call. A payment that was sent and not yet confirmed fails with UnknownOutcomeError."""
+        self._router.fail_all("the client was closed")
+        self._nodes.close()
+        tasks = [self._lookout, *self._paying]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

@@ -1,0 +1,100 @@
+"""The user's TLS key, and the authorities and revocations in its folder."""
+
+import json
+import logging
+import re
+import ssl
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.x509.oid import NameOID
+
+from ._settings import Settings
+from .verify.wire import sha256
+
+log = logging.getLogger("tally")
+
+SUBMIT, READ, HTTP = "tally-submit/1", "tally-read/1", "http/1.1"
+_BACKDATED_SECONDS = 24 * 60 * 60
+
+
+class Identity(NamedTuple):
+    """What a TLS certificate says of its holder. The tenure tells a name's successive holders apart."""
+
+    name: str
+    roles: frozenset[str]
+    tenure: int
+
+    @staticmethod
+    def of(certificate: x509.Certificate) -> "Identity":
+        kinds = NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.SERIAL_NUMBER
+        name, roles, tenure = ([str(each.value) for each in certificate.subject.get_attributes_for_oid(kind)] for kind in kinds)
+        issued = certificate.not_valid_before_utc.timestamp() + _BACKDATED_SECONDS
+        return Identity("".join(name), frozenset(roles), int(tenure[0]) if tenure else int(issued))
+
+
+def _blocks(pem: str, label: str) -> list[str]:
+    return re.findall(f"-----BEGIN {label}-----[^-]+-----END {label}-----", pem)
+
+
+def _revocations(ca: str, learned: str) -> dict[int, float]:
+    """Returns the Unix time of each revocation, by serial number."""
+    lists = [x509.load_pem_x509_crl(block.encode()) for block in _blocks(ca, "X509 CRL")]
+    revoked = [(each.serial_number, each.revocation_date_utc.timestamp()) for entries in lists for each in entries]
+    if learned:
+        revoked += [(int(serial, 16), time) for serial, time in json.loads(learned)["trust"].get("revoked", {}).items()]
+    return dict(sorted(revoked))  # The latest time of each counts.
+
+
+class Credentials:
+    """Each new connection uses the files as they then are."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._texts: tuple[str, ...] = ()
+        self.identity = Identity("", frozenset(), 0)
+        self._load()
+
+    def context(self, protocol: str) -> ssl.SSLContext:
+        try:
+            self._load()
+        except (OSError, ValueError) as error:
+            log.warning("keeping the credential that is in use: %s", error)
+        return self._contexts[protocol]
+
+    def _load(self) -> None:
+        own, ca, learned = self._settings.credential, self._settings.ca, self._settings.ca.with_name("trust.json")
+        texts = own.read_text("utf-8-sig"), ca.read_text("utf-8-sig"), learned.read_text("utf-8") if learned.exists() else ""
+        if texts == self._texts:
+            return
+        self._texts = texts
+        try:
+            identity = Identity.of(x509.load_pem_x509_certificate(texts[0].encode()))
+            if self.identity.name not in ("", identity.name):
+                raise ValueError(f"it is now that of {identity.name}")
+            contexts = {protocol: self._new_context(texts[1], protocol) for protocol in (SUBMIT, READ, HTTP)}
+            self._revoked = _revocations(texts[1], texts[2])
+        except (ValueError, KeyError, ssl.SSLError) as error:
+            raise ValueError(f"cannot use {own} with {ca} and any trust.json beside it: {error}") from error
+        self._contexts, self.identity = contexts, identity
+
+    def _new_context(self, ca: str, protocol: str) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        context.check_hostname = False  # See judge.
+        context.set_alpn_protocols([protocol])
+        context.load_cert_chain(self._settings.credential)
+        context.load_verify_locations(cadata="\n".join(_blocks(ca, "CERTIFICATE")))
+        return context
+
+    def judge(self, der: bytes) -> Identity:
+        """Accepts a server for its role, and not for its host name, so that it may stand behind a balancer."""
+        certificate = x509.load_der_x509_certificate(der)
+        node = Identity.of(certificate)
+        name_revoked = self._revoked.get(int.from_bytes(sha256(b"tally revoked name\0", node.name.encode())[:16]), 0)
+        # The time 1 only marks a name as used.
+        if certificate.serial_number in self._revoked or (name_revoked > 1 and node.tenure <= name_revoked):
+            raise ConnectionError(f"the certificate of {node.name} is revoked")
+        if not node.roles & {"voter", "learner"}:
+            raise ConnectionError(f"{node.name} answers there, and is neither a voter nor a learner")
+        return node

@@ -1,0 +1,109 @@
+"""Opens authenticated connections to the nodes of one cluster. An OSError means that another node should be tried."""
+
+import asyncio
+from typing import NamedTuple
+
+from python_socks import ProxyError
+from python_socks.async_.asyncio import Proxy
+
+from ._credentials import HTTP, Credentials
+from ._settings import Settings
+from .verify.wire import sized
+
+_TIMEOUT = 6
+_MAX_ANSWER = 16 << 20
+
+
+class Target(NamedTuple):
+    """Where a call goes. With no voter's name, any node of the cluster may answer there."""
+
+    address: str
+    voter: str = ""
+
+
+class Frames:
+    """A connection that carries messages, each behind its length."""
+
+    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self.reader, self.writer = reader, writer
+        self.silence: float | None = None  # how many seconds may pass with no byte
+
+    async def take(self, size: int) -> bytes:
+        parts = []
+        while size:
+            async with asyncio.timeout(self.silence):
+                parts.append(await self.reader.read(size))
+            if not parts[-1]:
+                raise ConnectionError("it has closed the connection")
+            size -= len(parts[-1])
+        return b"".join(parts)
+
+    async def read(self) -> bytes:
+        size = int.from_bytes(await self.take(4))
+        if size > _MAX_ANSWER:
+            raise ConnectionError("its answer is over 16 MiB")
+        return await self.take(size)
+
+    def write(self, frame: bytes) -> None:
+        if not self.writer.is_closing():
+            self.writer.write(sized(frame))
+
+    def close(self) -> None:
+        self.writer.transport.abort()
+
+
+class Dialer:
+    def __init__(self, settings: Settings) -> None:
+        self.settings = settings
+        self.credentials = Credentials(settings)
+
+    async def _connect(self, address: str, protocol: str) -> Frames:
+        host, _, port = address.rpartition(":")
+        host, context = host.strip("[]"), self.credentials.context(protocol)
+        if not self.settings.proxy:
+            return Frames(*await asyncio.open_connection(host, int(port), ssl=context))
+        try:
+            raw = await Proxy.from_url(self.settings.proxy, rdns=True).connect(host, int(port))
+        except ProxyError as error:
+            raise ConnectionError(f"the proxy says: {error}") from error
+        return Frames(*await asyncio.open_connection(sock=raw, ssl=context, server_hostname=host))
+
+    async def dial(self, target: Target, protocol: str) -> Frames:
+        async with asyncio.timeout(_TIMEOUT):
+            frames = await self._connect(target.address, protocol)
+            try:
+                tls = frames.writer.get_extra_info("ssl_object")
+                peer = self.credentials.judge(tls.getpeercert(binary_form=True))
+                if target.voter and not (peer.name == target.voter and "voter" in peer.roles):
+                    raise ConnectionError(f"{peer.name} answers there, and not the voter {target.voter}")
+                if protocol != HTTP:
+                    await self._greet(frames)
+            except BaseException:
+                frames.close()
+                raise
+            return frames
+
+    async def _greet(self, frames: Frames) -> None:
+        """Names the cluster. The node answers with the reason why it refuses, or with none."""
+        cluster = self.settings.genesis.cluster.encode()
+        frames.writer.write(len(cluster).to_bytes(2) + cluster)
+        try:
+            reason = await frames.take(int.from_bytes(await frames.take(2)))
+        except OSError as error:
+            raise ConnectionError(f"it did not accept the connection; this credential may be revoked or expired: {error}") from error
+        if reason:
+            raise ConnectionError(f"it refuses: {reason.decode(errors='replace')}")
+
+    async def start_stream(self, frames: Frames, method: str, request: bytes) -> None:
+        """Starts a call whose answer is a stream, in the Connect protocol. Under HTTP/1.0 its frames follow the head as they are."""
+        body, cluster = b"\0" + sized(request), self.settings.genesis.cluster
+        headers = f"Content-Type: application/connect+proto\r\nContent-Length: {len(body)}\r\nTally-Cluster: {cluster}\r\n"
+        frames.writer.write(f"POST /tally.v1.{method} HTTP/1.0\r\n{headers}\r\n".encode() + body)
+        frames.silence = _TIMEOUT
+        try:
+            async with asyncio.timeout(_TIMEOUT):
+                head = await frames.reader.readuntil(b"\r\n\r\n")
+        except (EOFError, asyncio.LimitOverrunError) as error:
+            raise ConnectionError(f"its answer has no head: {error}") from error
+        if not head.startswith(b"HTTP/1.0 200 "):
+            raise ConnectionError(f"it answers {head.splitlines()[0]!r}")

@@ -1,0 +1,42 @@
+"""The bytes of a payment, as docs/ledger-formats.md gives them."""
+
+import datetime
+import re
+
+from .verify.wire import i64, sized, text, u64
+
+EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
+MILLISECOND = datetime.timedelta(milliseconds=1)
+_UNDATED = -62_135_596_800_000
+_REFERENCE = re.compile(rb"(?! )[^\x00-\x1f\x7f]{1,128}(?<! )")
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")
+
+
+def whole(what: str, value: int, least: int = 0, bits: int = 64) -> int:
+    """Refuses a float or a Decimal, which may have been rounded, or be in another unit."""
+    if not isinstance(value, int) or isinstance(value, bool):
+        raise TypeError(f"{what} must be an int, and is {value!r}")
+    if not least <= value < 1 << bits:
+        raise ValueError(f"{what} must be from {least} to 2**{bits} - 1, and is {value}")
+    return value
+
+
+def _milliseconds(date: datetime.date) -> int:
+    time = date if isinstance(date, datetime.datetime) else datetime.datetime.combine(date, datetime.time(), datetime.UTC)
+    if time.utcoffset() is None:
+        raise ValueError("the date needs a time zone, or a resend from another host would have another date")
+    if time - EPOCH < MILLISECOND:
+        raise ValueError("the date must be after the start of 1970")
+    return (time - EPOCH) // MILLISECOND
+
+
+def encode_payment(source: int, target: int, amount: int, reference: str, date: datetime.date | None, payee: str) -> bytes:
+    if whole("an account", source) == whole("an account", target):
+        raise ValueError("a payment needs two different accounts")
+    name = str.encode(reference)
+    if not _REFERENCE.fullmatch(name):
+        raise ValueError("the reference must have 1 to 128 bytes, no control character, and no space at either end")
+    if payee and not _NAME.fullmatch(payee):
+        raise ValueError("the payee must be a name of 1 to 64 letters, digits and . _ @ -")
+    transfer = b"\2" + u64(source) + u64(target) + i64(whole("the amount", amount, 1, 63)) + text(payee)
+    return b"\2\x0e" + sized(name) + i64(_UNDATED if date is None else _milliseconds(date)) + transfer

@@ -1,0 +1,1 @@
+"""The messages of proto/tally/v1. Building the package generates them."""

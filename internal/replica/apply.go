@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"sync"
+
+	"tally/internal/state"
+	"tally/internal/storage/store"
+	"tally/verify"
+)
+
+const (
+	// Outcomes go to the store at every multiple of earlyEvery, which is where its tiles end.
+	earlyEvery = 256
+	// With under leastAfter entries left to apply, the block would only wait for that.
+	leastAfter = 96
+)
+
+var spareOutcomes = sync.Pool{New: func() any { return new(state.Outcomes) }}
+
+// applyBlock returns the outcomes that it has not given early, as they are stored. They are good until the next block.
+func (s *instance) applyBlock(b verify.Block, early store.Early) ([][]byte, error) {
+	for _, stored := range s.outcomes {
+		spareOutcomes.Put(stored)
+	}
+	s.outcomes = s.outcomes[:0]
+	index, end, outcomes := b.First, b.First+b.Len(), s.moreOutcomes()
+	var e verify.Entry
+	for n := range b.Runs {
+		run := &b.Runs[n]
+		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
+		for i := range s.lookahead.Over(s.applier.Machine(), run.Len(), command) {
+			leaf := s.decoder.Decode(&e, run, i)
+			s.r.watch.busy.Store(index + 1)
+			if err := s.applier.Step(outcomes, index, &e, leaf); err != nil {
+				return nil, err
+			}
+			if err := s.applied(index, &e); err != nil {
+				return nil, err
+			}
+			if index++; index%earlyEvery == 0 && early != nil && end-index >= leastAfter {
+				early(outcomes.Take)
+				outcomes = s.moreOutcomes()
+			}
+		}
+	}
+	if err := s.applier.AskDue(); err != nil {
+		return nil, err
+	}
+	s.changes.Share(end)
+	return outcomes.Take(), nil
+}
+
+func (s *instance) moreOutcomes() *state.Outcomes {
+	s.outcomes = append(s.outcomes, spareOutcomes.Get().(*state.Outcomes))
+	return s.outcomes[len(s.outcomes)-1]
+}
+
+// apply takes one entry by itself.
+func (s *instance) apply(index uint64, e verify.Entry, leaf verify.Hash) ([]byte, error) {
+	s.r.watch.busy.Store(index + 1)
+	outcome, err := s.applier.Apply(index, e, leaf)
+	if err != nil {
+		return nil, err
+	}
+	return outcome, s.applied(index, &e)
+}
+
+// applied does what an entry asks of the replica itself.
+func (s *instance) applied(index uint64, e *verify.Entry) error {
+	s.unreported += entryWork(e)
+	switch e.Kind {
+	case verify.KindCommand, verify.KindFacts, verify.KindSearch:
+		if s.deferred.Load() != 0 {
+			s.deferred.Store(0)
+		}
+	case verify.KindRun:
+		s.claimed()
+	case verify.KindBarrier:
+		s.passed = append(s.passed, s.r.barriers.take(index, e.Command)...)
+	case verify.KindCheckpoint:
+		return s.checkpoint(index)
+	case verify.KindStateHash:
+		if v, ok := voteIn(index, *e); ok {
+			s.votes = append(s.votes, v)
+		}
+		return nil
+	default:
+	}
+	if !s.unhashed.Load() && (e.Kind.FromClient() || s.applier.Facts().Switched()) {
+		s.unhashed.Store(true)
+	}
+	return nil
+}

@@ -1,0 +1,16 @@
+package ledger
+
+import (
+	"testing"
+
+	"tally/internal/references"
+)
+
+func TestTheVotersKnowWhichCommandsNeedASearch(t *testing.T) {
+	t.Parallel()
+	for op := range 256 {
+		if want := op == opReferenced || op == opRunLine || op == opReturn; references.Concerns([]byte{secondEncoding, byte(op)}) != want {
+			t.Errorf("whether operation %d concerns the runs is not %v", op, want)
+		}
+	}
+}
