@@ -64,23 +64,6 @@ func (e unknownError) Is(target error) bool {
 	return errors.Is(e.cause, target)
 }
 
-// unknownError is [ErrUnknown] with its cause. It is never also an error that means "not saved", on which a caller would pay again.
-type unknownError struct{ cause error }
-
-func unknownf(format string, args ...any) error { return unknownError{fmt.Errorf(format, args...)} }
-
-func (e unknownError) Error() string { return ErrUnknown.Error() + ": " + e.cause.Error() }
-
-func (e unknownError) Is(target error) bool {
-	switch target {
-	case ErrUnknown:
-		return true
-	case ErrUnavailable, ErrPruned, ErrFull, ErrClosed, ErrExpired, ErrClash, ErrInvalid, ErrDenied, ErrNotFound:
-		return false
-	}
-	return errors.Is(e.cause, target)
-}
-
 func (e unknownError) As(target any) bool { return errors.As(e.cause, target) }
 
 // ended is a context's error, with its cause as text alone. The cause may be any error, such as that of another call in an errgroup.

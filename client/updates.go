@@ -111,7 +111,7 @@ func (s *updates) next(ctx context.Context) (_ *update, err error) {
 
 func (u *update) checkOwners(owners []*tallyv1.OwnerRow) error {
 	for _, m := range owners {
-		rows, err := checkRows([]*tallyv1.RowProof{m.GetRow()}, &u.state.ProvedState)
+		rows, _, err := checkRows([]*tallyv1.RowProof{m.GetRow()}, &u.state.ProvedState)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"bufio"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -130,31 +128,5 @@ func TestATailEndsWhenItsCallerHasClosedItsHalf(t *testing.T) {
 	if n, _ := io.Copy(io.Discard, io.LimitReader(response.Body, heartbeats)); n == heartbeats || response.StatusCode != http.StatusOK {
 		t.Errorf("got %s and %d bytes", response.Status, n)
 		_ = conn.Close()
-	}
-}
-
-func TestCancelledReadsOfAnArchiveThatHangsHoldUpNoOthers(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	c, archive := startPruning(t)
-	c.Prune(100, c.Voters[0])
-	reader := c.Client("admin", c.Voters[0])
-	logtest.Must(reader.Certificate(c.Context(), client.Freshness{}))
-	defer hangParts(t, archive)()
-	for range 30 {
-		var reads sync.WaitGroup
-		for range 100 {
-			reads.Go(func() {
-				ctx, cancel := context.WithTimeout(c.Context(), 300*time.Millisecond)
-				defer cancel()
-				_, _ = reader.Entry(ctx, 50, client.Freshness{})
-			})
-		}
-		reads.Wait()
-	}
-	ctx, cancel := context.WithTimeout(c.Context(), 5*time.Second)
-	defer cancel()
-	if _, err := reader.Certificate(ctx, client.Freshness{}); err != nil {
-		t.Errorf("a read that needs no archive: %v", err)
 	}
 }

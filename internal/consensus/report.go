@@ -53,9 +53,9 @@ type Report struct {
 	Loss       rollback.Loss
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
-	CutEvery time.Duration // under load
-	Delay time.Duration // by which its host holds it up
-	Falters bool // see [policy.Steadiness]
+	CutEvery   time.Duration // under load
+	Delay      time.Duration // by which its host holds it up
+	Falters    bool          // see [policy.Steadiness]
 	IDs        int
 	Clock      ClockReport
 	Seats      [seats]SeatReport

@@ -54,9 +54,9 @@ func catchUpPastPruned(t *testing.T, successor, thinPeer bool) error {
 	for range 3 { // It may take a refusal to learn what a peer lacks.
 		var sources []*source
 		for _, peer := range peers {
-			sources = append(sources, logtest.Must(openWithin(t.Context(), survivor.cfg.Dial, peer.cfg.Address, time.Minute)))
+			sources = append(sources, logtest.Must(openWithin(t.Context(), survivor.cfg.Dial, peer.cfg.Address, time.Minute, false)))
 		}
-		err = survivor.fetchFrom(sources, survivor.log.Accept)
+		_, err = survivor.fetchFrom(sources, survivor.log.Accept)
 		for _, s := range sources {
 			s.hangUp()
 		}

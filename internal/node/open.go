@@ -14,7 +14,6 @@ import (
 	"tally/internal/feed"
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
-	"tally/internal/node/config"
 	"tally/internal/node/enrolment"
 	"tally/internal/node/learner"
 	"tally/internal/replica"

@@ -45,6 +45,9 @@ type Report struct {
 	FoundAt time.Time
 }
 
+// Archive is the archive in use, or nil.
+func (k *Keeper) Archive() *archive.Archive { return k.archiveUse().Archive }
+
 // UseArchive changes the archive, or what the cluster says of it.
 func (k *Keeper) UseArchive(use Use) {
 	k.log.UseArchive(use.Archive, use.Known)

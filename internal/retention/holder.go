@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 
+	"tally/internal/references"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -34,6 +35,8 @@ type Holder struct {
 	NoArchive error
 	// NeedsArchive is false for a learner that only knows of the voters' archive, and need have no access to it.
 	NeedsArchive bool
+	// Runs gives the runs of old references in a running voter's ledger, if it has any. It fails while the voter has no state.
+	Runs func() (*references.Catalog, error)
 
 	spoilt func(first uint64) // on a running node, hears of each pack that the archive does not give
 }
@@ -41,7 +44,7 @@ type Holder struct {
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{k.log, use.Archive, use.unopened, use.Keep || k.options.Voter, k.noteSpoilt}
+	return Holder{k.log, use.Archive, use.unopened, use.Keep || k.options.Voter, nil, k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.

@@ -33,6 +33,8 @@ type Reading struct {
 	From, To uint64
 	// Roots asks for the roots of the whole packs in the range, and not for its entries.
 	Roots bool
+	// Runs asks for the runs of old references with those numbers. Archived has it read the archive's copies of its own.
+	Runs, Archived bool
 }
 
 // Read is the answer for the part of a range before Next.
@@ -41,6 +43,8 @@ type Read struct {
 	// Lacks is what the node does not hold of that part, in order. Damage says why, if it should hold it.
 	Lacks  []archive.Gap
 	Damage string
+	// UnreadRuns are the numbers of those that it could not read, in order.
+	UnreadRuns []uint64
 }
 
 // Lack adds a range that follows the others.
@@ -58,6 +62,8 @@ func (h Holder) Read(ctx context.Context, q Reading) (r Read, err error) {
 		return r, ErrNoSuchCopy
 	} else if q.Roots {
 		return h.readRoots(ctx, q)
+	} else if q.Runs {
+		return h.readRuns(ctx, q)
 	}
 	switch r.Next, err = h.Log.Reread(ctx, q.From, q.To); {
 	case errors.Is(err, store.ErrDamaged):

@@ -56,7 +56,7 @@ func (h Holder) readRuns(ctx context.Context, q Reading) (Read, error) {
 		list, read = folder.List, h.readArchivedRun
 	}
 	ids, err := list()
-	r, began := Read{First: q.From, Next: q.To}, time.Now()
+	r, began := Read{Next: q.To}, time.Now()
 	for _, id := range ids {
 		if id.Number < q.From || id.Number >= r.Next {
 			continue

@@ -20,6 +20,8 @@ type Volume struct {
 	// Unseen says that the folder is not the archive on this host, and need not be. Only the data folder is then known to be without it.
 	Unseen bool
 	mark.Nearness
+	// RunsEnd is above the number of each run of old references that it holds or needs.
+	RunsEnd uint64
 }
 
 // locating lets a network folder whose server is gone keep only one thread, since no context ends a system call.
@@ -27,6 +29,14 @@ var locating singleflight.Group
 
 // Volume describes the disk of the data folder.
 func (h Holder) Volume(ctx context.Context) (Volume, error) {
+	v, err := h.findArchive(ctx)
+	if err == nil {
+		v.RunsEnd, err = h.runsEnd()
+	}
+	return v, err
+}
+
+func (h Holder) findArchive(ctx context.Context) (Volume, error) {
 	if h.Archive == nil || h.Archive.Folder() == "" {
 		return Volume{Archived: h.Archive != nil || h.NoArchive != nil}, nil
 	}

@@ -166,15 +166,12 @@ func Rescue(index uint64, err *error) {
 }
 
 func (a *Applier) execute(e *verify.Entry) (result []byte) {
-	if a.submitters.denies(a.facts, e.Submitter) {
-		return denialOf(a.machine)
-	}
 	submitter := e.Submitter
 	if a.byOwner {
 		submitter = verify.Owner(submitter)
 	}
-	if a.denies(e) {
-		return a.deny(submitter, e)
+	if a.denies(*e) {
+		return a.deny(submitter, *e)
 	}
 	if a.versioned != nil && a.facts.Switched() {
 		if a.step.AttachmentSize = len(e.Attachment); e.Withheld != nil {

@@ -24,7 +24,7 @@ func seatedLinks(t *testing.T) (ls *links, members verify.Membership) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		},
-	})}, nil)
+	})})
 	t.Cleanup(ls.close)
 	for i, name := range []string{"a", "b", "c"} {
 		members.Seats[i] = verify.Seat{Name: name, Identity: name, Address: name + ":7400"}

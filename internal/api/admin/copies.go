@@ -76,11 +76,11 @@ func (c Copies) ReadCopy(ctx context.Context, request *tallyv1.ReadCopyRequest) 
 	if err := require(ctx, copySeekers); err != nil {
 		return nil, err
 	}
-	read, err := c().Read(ctx, retention.Reading{From: request.GetFrom(), To: request.GetTo(), Roots: request.GetRoots()})
+	read, err := c().Read(ctx, retention.Reading{From: request.GetFrom(), To: request.GetTo(), Roots: request.GetRoots(), Runs: request.GetRuns(), Archived: request.GetArchived()})
 	if err != nil {
 		return nil, copyError(err)
 	}
-	response := &tallyv1.ReadCopyResponse{Next: read.Next, Damage: strings.ToValidUTF8(read.Damage, "?")}
+	response := &tallyv1.ReadCopyResponse{Next: read.Next, UnreadRuns: read.UnreadRuns, Damage: strings.ToValidUTF8(read.Damage, "?")}
 	for _, gap := range read.Lacks {
 		response.Lacks = append(response.Lacks, &tallyv1.ReadCopyResponse_Gap{First: gap.First, End: gap.End})
 	}
@@ -96,7 +96,7 @@ func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*ta
 	if err != nil {
 		return nil, copyError(err)
 	}
-	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID, Unseen: v.Unseen}, nil
+	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID, Unseen: v.Unseen, RunsEnd: v.RunsEnd}, nil
 }
 
 // EncodeCopy gives a copy's message.

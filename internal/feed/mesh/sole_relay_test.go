@@ -93,7 +93,7 @@ func claimFor(voter *testNode, caller, name string, stands bool) bool {
 	}
 	delete(voter.reports, name)
 	defer delete(voter.reports, name)
-	voter.takeCensus(now, k, voter.withoutForged(k, census{signedBy(name, report{Name: name, Size: size})}))
+	voter.takeCensus(now, k, census{{Name: name, Size: size}})
 	return voter.reports[name].Size == size
 }
 

@@ -40,6 +40,8 @@ func UsedName(name string) error {
 		"choose another name, or add --same-holder if it is for the same user", name, ErrUsedName)
 }
 
+// PORT: nothing keeps a viewer from being issued before rules 6, though nodes of rules 5 cannot read that role.
+
 // CheckLabel refuses a name that the nodes of an earlier release cannot read, until the log lists its keys.
 func CheckLabel(name string, listing bool) error {
 	if !listing && verify.Owner(name) != name {

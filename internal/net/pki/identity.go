@@ -14,6 +14,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"tally/verify"
 )
 
 // Roles is a set of roles.
@@ -28,14 +30,17 @@ const (
 	Admin                     // changes membership and operates nodes
 	Monitor                   // reads status and metrics, and nothing of the log
 	Notary                    // records how far a voter has voted, and holds nothing of the log
+	Viewer                    // reads what a client of its owner reads, and submits nothing
 
+	// OfOwner is either role that acts for the owner in its name.
+	OfOwner = Client | Viewer
 	// Node is either kind of server that holds the log.
 	Node = Voter | Learner
 	// Server is whatever has an address and listens there.
 	Server = Node | Notary
 )
 
-var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor", "notary"}
+var roleNames = []string{"voter", "learner", "client", "reader", "admin", "monitor", "notary", "viewer"}
 
 // ParseRoles turns role names into a set.
 func ParseRoles(names ...string) (Roles, error) {
@@ -133,4 +138,9 @@ func CertificateFrom(ctx context.Context) *x509.Certificate {
 func IdentityFrom(ctx context.Context) Identity {
 	id, _ := ctx.Value(identityKey{}).(Identity)
 	return id
+}
+
+// SameOwner reports whether both act for one owner.
+func (id Identity) SameOwner(other Identity) bool {
+	return id.Roles.Has(OfOwner) && other.Roles.Has(OfOwner) && verify.Owner(id.Name) == verify.Owner(other.Name)
 }

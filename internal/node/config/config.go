@@ -75,7 +75,7 @@ type Node struct {
 
 	Probes    string   `json:"probes,omitempty"`    // host:port to bind for probes of health that have no certificate
 	StopDelay Duration `json:"stop_delay,omitzero"` // for which a node that is told to stop is not ready, and still serves
-	file string // that these were read from, if any
+	file      string   // that these were read from, if any
 }
 
 // Paths lists the files and the folder that a node starts from. It is no method, since those of Node are public.
@@ -215,25 +215,6 @@ func CheckAddress(address string) error {
 	number, _ := strconv.ParseUint(port, 10, 32)
 	if err != nil || host == "" || net.ParseIP(host).IsUnspecified() || number < 1 || number > 65535 || len(host) > 253 || !hostPattern.MatchString(host) {
 		return fmt.Errorf("%q is not an address that others can dial; write HOST:PORT, such as tally-a.example:7400", address)
-	}
-	return nil
-}
-
-// maxAlsoNamed keeps a certificate well within what a handshake may carry, in bytes of all names together.
-const maxAlsoNamed = 1024
-
-// CheckAlsoNamed refuses further names for a certificate that no client could ever match.
-func CheckAlsoNamed(roles pki.Roles, hosts []string) error {
-	if len(hosts) > 0 && !roles.Has(pki.Server) {
-		return errors.New("only a node's certificate names hosts")
-	} else if len(strings.Join(hosts, ",")) > maxAlsoNamed {
-		return fmt.Errorf("a certificate's further names may have %d characters together", maxAlsoNamed)
-	}
-	for _, host := range hosts {
-		name := strings.TrimPrefix(host, "*.")
-		if CheckAddress(net.JoinHostPort(name, "1")) != nil || strings.Contains(name, ":") && net.ParseIP(host) == nil {
-			return fmt.Errorf("%q is not a DNS name or an IP address; give it with no port, such as tally.example", host)
-		}
 	}
 	return nil
 }

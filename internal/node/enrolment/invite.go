@@ -84,7 +84,7 @@ func (s *Service) reserve(ctx context.Context, asker string, m *tallyv1.InviteRe
 		case slices.Equal(before.Roles, wanted.Roles) && (before.IsReserved() && before.Reserver == wanted.Reserver || m.GetSameHolder() && !before.IsInvited()):
 		case taken && !before.IsInvited():
 			return connect.Errorf(connect.CodeAlreadyExists, "%s already has a credential; choose another name, or revoke it first", name)
-		case roles.Has(pki.Client) && !m.GetSameHolder() && d.revoked.NameWasRevoked(name):
+		case roles.Has(pki.OfOwner) && !m.GetSameHolder() && d.revoked.NameWasRevoked(name):
 			return connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(name).Error())
 		default:
 			d.set(name, wanted)
@@ -106,9 +106,9 @@ func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRe
 	switch {
 	case taken && !before.IsInvited(), s.hasHeldASeat(id.Name):
 		return false, connect.Errorf(connect.CodeAlreadyExists, "%s already has a credential, or has held a seat; choose another name, or revoke it first", id.Name)
-	case used && id.Roles.Has(pki.Client) && !m.GetSameHolder():
+	case used && id.Roles.Has(pki.OfOwner) && !m.GetSameHolder():
 		return false, connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(id.Name).Error())
-	case id.Roles.Has(pki.Client) && !m.GetSameHolder() && d.ownerHasLeft(id.Name):
+	case id.Roles.Has(pki.OfOwner) && !m.GetSameHolder() && d.ownerHasLeft(id.Name):
 		return false, connect.NewError(connect.CodeAlreadyExists, enrol.UsedName(verify.Owner(id.Name)).Error())
 	case id.Roles.Has(pki.Admin | pki.Voter):
 		wanted = "a new admin or voter"

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"time"
@@ -70,6 +71,9 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 	out := bufio.NewWriter(a.stdout)
 	encoder := jsonEncoder(out)
 	next, readIn := query.From, query.ReadIn
+	if query.Unproved && !a.json {
+		fmt.Fprintln(a.stderr, "Not proved: each result is the word of one node alone")
+	}
 	stream := undecoded(r.Tail(ctx, query))
 	if a.json && genesis.Machine == ledger.Name && r.Scope() == "" {
 		stream = r.Postings(ctx, query)
@@ -79,7 +83,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 			break // being interrupted is how a tail with no end ends
 		}
 		if err != nil {
-			return err
+			return cutShort(err, resumeFlags(genesis, next, readIn))
 		}
 		for _, e := range batch.Entries {
 			v := viewPosted(genesis, e)
@@ -91,7 +95,7 @@ func (a *app) tail(ctx context.Context, r *client.Reader, query client.TailQuery
 			}
 		}
 		if err := out.Flush(); err != nil {
-			return err
+			return fmt.Errorf("%w; drop what was written from entry %d on, and carry on with %s", err, next, resumeFlags(genesis, next, readIn))
 		}
 		next, readIn = batch.Next, r.Trust().History().Cluster()
 	}
@@ -156,4 +160,12 @@ func viewPosted(genesis verify.Genesis, e client.PostedEntry) postedView {
 		}
 	}
 	return v
+}
+
+// cutShort adds to a stream's error the flags with which it goes on, unless they would meet the same refusal.
+func cutShort(err error, flags string) error {
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied) {
+		return err
+	}
+	return fmt.Errorf("%w; carry on with %s", err, flags)
 }

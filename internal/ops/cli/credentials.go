@@ -99,7 +99,7 @@ func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.H
 	switch {
 	case errors.Is(untold, site.ErrNameTaken), errors.Is(untold, operator.ErrNameTaken), errors.Is(untold, enrol.ErrUsedName):
 		return "", untold
-	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.Client):
+	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.OfOwner):
 	case delegated(s), !s.Listing():
 		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
 			"try again once it runs, or add --same-holder: %w", holder.Name, untold)
@@ -129,7 +129,7 @@ func alsoNamedFlag(command *cobra.Command, hosts *[]string) {
 }
 
 func holderFlags(command *cobra.Command, roles *[]string, address *string, sameHolder *bool) {
-	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, reader, monitor and admin")
+	command.Flags().StringSliceVar(roles, "role", nil, "voter, learner or notary; or any of client, viewer, reader, monitor and admin")
 	command.Flags().StringVar(address, "address", "", "HOST:PORT of a voter, learner or notary")
 	command.Flags().BoolVar(sameHolder, "same-holder", false, "give a revoked client's name, and so its accounts, to this credential")
 	_ = command.MarkFlagRequired("role")

@@ -161,6 +161,7 @@ func readAll(ctx context.Context, h holder, q retention.Reading, patience time.D
 		for _, gap := range read.Lacks {
 			all.Lack(gap)
 		}
+		all.UnreadRuns = append(all.UnreadRuns, read.UnreadRuns...)
 		all.Next, all.Damage = read.Next, cmp.Or(read.Damage, all.Damage)
 	}
 	return all, nil

@@ -70,11 +70,11 @@ func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retentio
 }
 
 func (h remoteHolder) Read(ctx context.Context, q retention.Reading) (retention.Read, error) {
-	a, err := h.service.ReadCopy(ctx, &tallyv1.ReadCopyRequest{From: q.From, To: q.To, Roots: q.Roots})
+	a, err := h.service.ReadCopy(ctx, &tallyv1.ReadCopyRequest{From: q.From, To: q.To, Roots: q.Roots, Runs: q.Runs, Archived: q.Archived})
 	if err != nil {
 		return retention.Read{}, h.explain(err)
 	}
-	read := retention.Read{Next: a.GetNext(), Damage: a.GetDamage()}
+	read := retention.Read{Next: a.GetNext(), Damage: a.GetDamage(), UnreadRuns: a.GetUnreadRuns()}
 	for _, gap := range a.GetLacks() {
 		read.Lack(archive.Gap{First: gap.GetFirst(), End: gap.GetEnd()})
 	}
@@ -86,7 +86,7 @@ func (h remoteHolder) Volume(ctx context.Context) (retention.Volume, error) {
 	if err != nil {
 		return retention.Volume{}, h.explain(err)
 	}
-	return retention.Volume{Archived: a.GetArchived(), Folder: a.GetFolder(), Unseen: a.GetUnseen(), Nearness: mark.Nearness{Within: a.GetWithin(), ID: a.GetId()}}, nil
+	return retention.Volume{Archived: a.GetArchived(), Folder: a.GetFolder(), Unseen: a.GetUnseen(), RunsEnd: a.GetRunsEnd(), Nearness: mark.Nearness{Within: a.GetWithin(), ID: a.GetId()}}, nil
 }
 
 func (h remoteHolder) explain(err error) error {

@@ -16,10 +16,9 @@ import (
 // checkRuns keeps a node's runs of old references unless each has another copy. That one could be rebuilt from the log
 // does not count: it takes an audit of all history, and payments are refused meanwhile.
 func (o *Operator) checkRuns(ctx context.Context, r Release, h holder, others []verify.Seat, end uint64) ([]Kept, error) {
-	r.Progress = nil // It counts entries.
 	unheld, failures := o.unheldRuns(ctx, r, others, end)
 	for _, number := range unheld {
-		archived, err := r.read(ctx, h, retention.Reading{From: number, To: number + 1, Runs: true, Archived: true})
+		archived, err := readAll(ctx, h, retention.Reading{From: number, To: number + 1, Runs: true, Archived: true}, r.Patience)
 		if err != nil {
 			return nil, err
 		}
@@ -41,7 +40,7 @@ func (o *Operator) unheldRuns(ctx context.Context, r Release, voters []verify.Se
 	var reading sync.WaitGroup
 	for i, seat := range voters {
 		reading.Go(func() {
-			reads[i], failures[i] = r.read(ctx, o.holderAt(seat.Address), retention.Reading{To: end, Runs: true})
+			reads[i], failures[i] = readAll(ctx, o.holderAt(seat.Identity, seat.Address), retention.Reading{To: end, Runs: true}, r.Patience)
 			if unread := reads[i].UnreadRuns; failures[i] != nil {
 				failures[i] = fmt.Errorf("%s: %w", seat.Identity, failures[i])
 			} else if len(unread) > 0 {
@@ -68,7 +67,7 @@ func (o *Operator) unheldRuns(ctx context.Context, r Release, voters []verify.Se
 func (o *Operator) holdAllRuns(ctx context.Context, r Release, voters []verify.Seat) bool {
 	var end uint64
 	for _, seat := range voters {
-		v, err := r.volume(ctx, o.holderAt(seat.Address))
+		v, err := r.volume(ctx, o.holderAt(seat.Identity, seat.Address))
 		if err != nil && !errors.Is(err, errCannotAsk) { // No cluster has runs while such a build votes.
 			return false
 		}

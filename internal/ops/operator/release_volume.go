@@ -44,6 +44,10 @@ func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others 
 		done.Keep = append(done.Keep, Kept{Folder: own.Folder, LastCopy: true, stays: true,
 			Why: "is the archive, and would go with this disk. Copy it to another, and change the setting on each node"})
 	}
+	ofRuns, err := o.checkRuns(ctx, r, h, others, own.RunsEnd)
+	if done.Keep = append(done.Keep, ofRuns...); err != nil {
+		return err
+	}
 	if own.Archived && len(done.Keep) == 0 {
 		if err := o.checkRoots(ctx, r, h, others, first-first%archive.PackSize); err != nil {
 			done.Keep = append(done.Keep, Kept{Folder: store.RootsDir, LastCopy: true, stays: true,

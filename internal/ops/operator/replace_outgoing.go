@@ -66,7 +66,7 @@ func (o *Operator) holdAll(ctx context.Context, r Replacement, v swapView) bool 
 		return false
 	}
 	e := retention.Evidence{Purpose: retention.Requested, Unique: len(o.genesis.Lost()) > 0}
-	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", retention.Wanted{Open: true}, r.Patience); first == 0 { // A failure only keeps the disk.
+	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", retention.Wanted{Open: true}, r.Patience); first == 0 && o.holdAllRuns(ctx, Release{Patience: r.Patience}, seatsWithout(v.cluster.seats(), "")) { // A failure only keeps the disk.
 		e.Voters = retention.EnoughVoters
 	}
 	return retention.Decide(e) == retention.Delete

@@ -154,7 +154,7 @@ func (s *Site) checkFree(ctx context.Context, cluster *operator.Operator, h Hold
 			return fmt.Errorf("%s %w; choose another name, or revoke it first", h.Name, ErrNameTaken)
 		}
 	}
-	if err != nil || h.SameHolder || !h.Roles.Has(pki.Client) {
+	if err != nil || h.SameHolder || !h.Roles.Has(pki.OfOwner) {
 		return err
 	}
 	trust, err := s.authority.Trust()

@@ -148,10 +148,10 @@ func (s *Site) CheckIssue(h Holder) error {
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
 		return fmt.Errorf("%[1]s already has a credential; replace it with: tally credentials renew %[1]s (or revoke it first, to change its roles)", h.Name)
 	}
-	if h.Roles.Has(pki.Client) && !h.SameHolder && s.authority.EverIssued(h.Name) {
+	if h.Roles.Has(pki.OfOwner) && !h.SameHolder && s.authority.EverIssued(h.Name) {
 		return enrol.UsedName(h.Name)
 	}
-	if owner := verify.Owner(h.Name); owner != h.Name && h.Roles.Has(pki.Client) && !h.SameHolder && s.ownerHasLeft(owner) {
+	if owner := verify.Owner(h.Name); owner != h.Name && h.Roles.Has(pki.OfOwner) && !h.SameHolder && s.ownerHasLeft(owner) {
 		return enrol.UsedName(owner)
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"tally/internal/base/cells"
+	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/internal/testing/kit/logtest"
 	"tally/machine"
@@ -43,7 +45,7 @@ func FuzzOffer(f *testing.F) {
 
 func FuzzFile(f *testing.F) {
 	_, offer, data := sampleOffer()
-	f.Add(append(data, logtest.Must(appendTrailer(offer.Manifest))...))
+	f.Add(append(data, appendFooter(logtest.Must(json.Marshal(offer.Manifest)))...))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		m, err := readTrailer(bytes.NewReader(file), int64(len(file)))
 		if err != nil || !slices.Equal(m.Parts, offer.Manifest.Parts) {
@@ -51,6 +53,27 @@ func FuzzFile(f *testing.F) {
 		}
 		if got, err := readPart(bytes.NewReader(file), m, 0, make([]byte, machine.PartSize)); err == nil && !bytes.Equal(got, data) {
 			t.Fatalf("read %q", got)
+		}
+	})
+}
+
+func FuzzDelta(f *testing.F) {
+	_, offer, data := sampleOffer()
+	var runs bytes.Buffer
+	source := &state.Checkpoint{Snapshot: machine.Bytes(data)}
+	trailer := logtest.Must(writeSections(&runs, offer.Manifest, source, func(string, int) *cells.Mask { return &cells.Mask{1} }))
+	if want := "\x00\x13the machine's state"; runs.String() != want || !bytes.HasPrefix(trailer, []byte{0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 21}) {
+		f.Fatalf("the format has changed: %q, %x", &runs, trailer)
+	}
+	f.Add(runs.Bytes(), []byte(trailer))
+	f.Fuzz(func(t *testing.T, runs, trailer []byte) {
+		_ = applyRuns(make([]byte, 100), runs)
+		file := slices.Concat(runs, appendFooter(trailer))
+		sections, _, _ := readSections(bytes.NewReader(file), int64(len(file)))
+		for _, s := range sections[state.MachineArray] {
+			if s.offset+int64(s.length) > int64(len(runs)) {
+				t.Fatalf("the section %+v lies outside the file", s)
+			}
 		}
 	})
 }

@@ -49,10 +49,6 @@ func WriteFile(fsys FS, name string, data []byte) error {
 
 // WriteWith is WriteFile for contents that fill produces piece by piece.
 func WriteWith(fsys FS, name string, fill func(io.Writer) error) error {
-	return writeEvenly(fsys, name, func(w *evenWriter) error { return fill(w) })
-}
-
-func writeEvenly(fsys FS, name string, fill func(*evenWriter) error) error {
 	temp := name + TempSuffix
 	f, err := Create(fsys, temp)
 	if err != nil {
@@ -116,16 +112,12 @@ type evenWriter struct {
 
 func (w *evenWriter) Write(p []byte) (int, error) {
 	n, err := w.file.WriteAt(p, w.end)
-	w.advance(int64(n))
-	return n, err
-}
-
-func (w *evenWriter) advance(written int64) {
-	w.end += written
+	w.end += int64(n)
 	if whole := w.end - w.end%Piece; whole > w.out {
 		Drain(w.fs, w.name, w.out, whole-w.out)
 		w.out = whole
 	}
+	return n, err
 }
 
 // RemoveAll durably deletes a folder and all that it holds. A missing folder is no error.

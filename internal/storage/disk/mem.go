@@ -176,7 +176,7 @@ func (m *Mem) OpenFile(name string, flag int) (File, error) {
 	case flag&os.O_TRUNC != 0:
 		node.resize(0)
 	}
-	return &memFile{fs: m, name: name, node: node, writable: flag&(os.O_WRONLY|os.O_RDWR) != 0, uncached: flag&uncached != 0}, nil
+	return &memFile{fs: m, name: name, node: node, writable: flag&(os.O_WRONLY|os.O_RDWR) != 0}, nil
 }
 
 // Remove implements FS.

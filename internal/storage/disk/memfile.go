@@ -82,7 +82,6 @@ type memFile struct {
 	name     string
 	node     *inode
 	writable bool
-	uncached bool
 	closed   bool
 }
 
@@ -103,22 +102,7 @@ func (f *memFile) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.usable("read"); err != nil {
 		return 0, err
 	}
-	n, err := bytes.NewReader(f.node.cache).ReadAt(p, offset)
-	if f.uncached {
-		f.node.readClean(p[:n], int(offset))
-	}
-	return n, err
-}
-
-// readClean overwrites p with what the disk holds from an offset on, but for the dirty sectors.
-func (n *inode) readClean(p []byte, offset int) {
-	for at := offset; at < min(offset+len(p), len(n.disk)); {
-		next := at - at%SectorSize + SectorSize
-		if !n.dirty[at/SectorSize] {
-			copy(p[at-offset:], n.disk[at:min(next, len(n.disk))])
-		}
-		at = next
-	}
+	return bytes.NewReader(f.node.cache).ReadAt(p, offset)
 }
 
 func (f *memFile) WriteAt(p []byte, offset int64) (int, error) {
@@ -183,8 +167,6 @@ func (f *memFile) Linked() error {
 	return nil
 }
 
-func (*memFile) Allocate(_, _ int64) {}
-
 func (*memFile) WriteOut(_, _ int64) {}
 
 func (f *memFile) Evict(offset, length int64) {
@@ -218,3 +200,5 @@ func (f *memFile) Close() error {
 	f.closed = true
 	return err
 }
+
+func (*memFile) Allocate(_, _ int64) {}

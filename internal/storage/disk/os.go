@@ -31,11 +31,9 @@ func WithDescriptor[T any](call func() (T, error)) (T, error) {
 
 // OpenFile implements FS.
 func (OS) OpenFile(name string, flag int) (File, error) {
-	f, err := WithDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag&^uncached, 0o600) })
+	f, err := WithDescriptor(func() (*os.File, error) { return os.OpenFile(filepath.Clean(name), flag, 0o600) })
 	if err != nil {
 		return nil, err
-	} else if flag&uncached != 0 {
-		return osFile{f}.uncached(), nil
 	}
 	return osFile{f}, nil
 }

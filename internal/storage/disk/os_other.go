@@ -33,8 +33,6 @@ func (osFile) WriteOut(_, _ int64) {}
 
 func (osFile) Evict(_, _ int64) {}
 
-func (f osFile) uncached() File { return evictingFile{f} }
-
 func (osFile) Allocate(_, _ int64) {}
 
 func (osFile) Punch(_, _ int64) {}

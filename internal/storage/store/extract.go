@@ -73,7 +73,7 @@ func (s *Store) copyBlocks(to *Store, base Anchor, end uint64) error {
 		if i := slices.IndexFunc(handovers, func(h verify.Handover) bool { return h.Certificate.Size == tree.Size() }); i >= 0 {
 			record.handover = &handovers[i]
 		}
-		if err = to.appendBlock(record, block.Runs, nil, span.Results); err == nil && to.Status().Unsynced > maxUnwritten {
+		if err = to.appendBlock(record, block.Runs, nil, func(Early) [][]byte { return span.Results() }); err == nil && to.Status().Unsynced > maxUnwritten {
 			err = to.Sync()
 		}
 		if err != nil {

@@ -14,16 +14,6 @@ type piece struct {
 	data []byte
 }
 
-// piecesFrom leaves out all that lies before a position.
-func piecesFrom(start Position, pieces []piece) (rest []piece) {
-	for _, p := range pieces {
-		if cut := max(start, p.at) - p.at; cut < Position(len(p.data)) {
-			rest = append(rest, piece{p.at + cut, p.data[cut:]})
-		}
-	}
-	return rest
-}
-
 // byFile cuts pieces at the ends of files, and groups them by their file's first position.
 func (s *segments) byFile(pieces []piece) map[Position][]piece {
 	files := map[Position][]piece{}

@@ -238,7 +238,7 @@ func TestASmallDiskThatFillsHasACheckpointToPruneTo(t *testing.T) {
 			t.Fatalf("%+v", s.Status())
 		}
 		if voter {
-			logtest.Must(s.fillRoots(t.Context(), (&roots.Filler{Files: s.rootFiles()}).Fill))
+			logtest.Must(s.fillRoots(&roots.Filler{Files: s.rootFiles()}))
 			logtest.Must(s.PackRoots(t.Context(), roots.Subtree{}, int(s.First()/pack)))
 		}
 	}

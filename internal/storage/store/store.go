@@ -30,8 +30,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"

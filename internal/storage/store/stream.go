@@ -36,7 +36,7 @@ type stream struct {
 	chunked  Position   // where chunks[0] starts
 	borrowed []borrowed // in order; chunks have nothing yet at their places, which lie past written
 	closing  bool
-	hurried bool // the node is stopping, so nobody waits for room
+	hurried  bool // the node is stopping, so nobody waits for room
 }
 
 // streamProgress has start <= synced <= written <= end.

@@ -34,7 +34,7 @@ type host struct {
 	free     atomic.Uint64 // what the disk reports, of 100 GiB
 	ahead    atomic.Int64  // of the true time
 	oneClock bool
-	role pki.Roles // needed only for a notary
+	role     pki.Roles // needed only for a notary
 	stop     func()
 }
 

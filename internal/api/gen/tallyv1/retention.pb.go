@@ -406,7 +406,11 @@ type ReadCopyRequest struct {
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	To    uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
 	// Reads the roots of the whole packs in the range, and not its entries.
-	Roots         bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
+	Roots bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
+	// Reads the runs of old references with those numbers.
+	Runs bool `protobuf:"varint,4,opt,name=runs,proto3" json:"runs,omitempty"`
+	// With runs: reads the archive's copies of its own.
+	Archived      bool `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,6 +466,20 @@ func (x *ReadCopyRequest) GetRoots() bool {
 	return false
 }
 
+func (x *ReadCopyRequest) GetRuns() bool {
+	if x != nil {
+		return x.Runs
+	}
+	return false
+}
+
+func (x *ReadCopyRequest) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
+}
+
 type ReadCopyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answer covers the entries before this index.
@@ -469,7 +487,9 @@ type ReadCopyResponse struct {
 	// What the node does not hold of those, in order.
 	Lacks []*ReadCopyResponse_Gap `protobuf:"bytes,2,rep,name=lacks,proto3" json:"lacks,omitempty"`
 	// Why, if it should hold them.
-	Damage        string `protobuf:"bytes,3,opt,name=damage,proto3" json:"damage,omitempty"`
+	Damage string `protobuf:"bytes,3,opt,name=damage,proto3" json:"damage,omitempty"`
+	// The runs that it could not read.
+	UnreadRuns    []uint64 `protobuf:"varint,4,rep,packed,name=unread_runs,json=unreadRuns,proto3" json:"unread_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -525,6 +545,13 @@ func (x *ReadCopyResponse) GetDamage() string {
 	return ""
 }
 
+func (x *ReadCopyResponse) GetUnreadRuns() []uint64 {
+	if x != nil {
+		return x.UnreadRuns
+	}
+	return nil
+}
+
 type GetVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -572,7 +599,9 @@ type GetVolumeResponse struct {
 	// Set if it is on the data folder's file system. Nodes that share both give the same.
 	Id string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	// The folder is not the archive on this host, and the node needs no access to it.
-	Unseen        bool `protobuf:"varint,5,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen bool `protobuf:"varint,5,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	// Above the number of each run of old references that it holds or needs.
+	RunsEnd       uint64 `protobuf:"varint,6,opt,name=runs_end,json=runsEnd,proto3" json:"runs_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +669,13 @@ func (x *GetVolumeResponse) GetUnseen() bool {
 		return x.Unseen
 	}
 	return false
+}
+
+func (x *GetVolumeResponse) GetRunsEnd() uint64 {
+	if x != nil {
+		return x.RunsEnd
+	}
+	return 0
 }
 
 // Gap is the entries from first up to end.
@@ -723,25 +759,30 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x10\n" +
 	"\x03why\x18\x04 \x01(\tR\x03why\x12\x19\n" +
-	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\"K\n" +
+	"\bgiven_up\x18\x05 \x01(\bR\agivenUp\"{\n" +
 	"\x0fReadCopyRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x14\n" +
-	"\x05roots\x18\x03 \x01(\bR\x05roots\"\xa3\x01\n" +
+	"\x05roots\x18\x03 \x01(\bR\x05roots\x12\x12\n" +
+	"\x04runs\x18\x04 \x01(\bR\x04runs\x12\x1a\n" +
+	"\barchived\x18\x05 \x01(\bR\barchived\"\xc4\x01\n" +
 	"\x10ReadCopyResponse\x12\x12\n" +
 	"\x04next\x18\x01 \x01(\x04R\x04next\x124\n" +
 	"\x05lacks\x18\x02 \x03(\v2\x1e.tally.v1.ReadCopyResponse.GapR\x05lacks\x12\x16\n" +
-	"\x06damage\x18\x03 \x01(\tR\x06damage\x1a-\n" +
+	"\x06damage\x18\x03 \x01(\tR\x06damage\x12\x1f\n" +
+	"\vunread_runs\x18\x04 \x03(\x04R\n" +
+	"unreadRuns\x1a-\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\x12\n" +
-	"\x10GetVolumeRequest\"\x87\x01\n" +
+	"\x10GetVolumeRequest\"\xa2\x01\n" +
 	"\x11GetVolumeResponse\x12\x1a\n" +
 	"\barchived\x18\x01 \x01(\bR\barchived\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\bR\x06within\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
-	"\x06unseen\x18\x05 \x01(\bR\x06unseen*`\n" +
+	"\x06unseen\x18\x05 \x01(\bR\x06unseen\x12\x19\n" +
+	"\bruns_end\x18\x06 \x01(\x04R\arunsEnd*`\n" +
 	"\vCopyVerdict\x12\x1c\n" +
 	"\x18COPY_VERDICT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16COPY_VERDICT_SET_ASIDE\x10\x01\x12\x17\n" +

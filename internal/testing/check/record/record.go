@@ -128,26 +128,26 @@ func (r *Record) MetEarlier(c *Call) (met bool) {
 
 // Record is one schedule. Its methods are safe for several goroutines.
 type Record struct {
-	Version   int
-	Seed      uint64
-	Retention bool
-	Ledger    uint64 // the version that must be in force at the end
-	Genesis   json.RawMessage
-	Calls     []*Call
+	Version     int
+	Seed        uint64
+	Retention   bool
+	Ledger      uint64 // the version that must be in force at the end
+	Genesis     json.RawMessage
+	Calls       []*Call
 	BranchCalls []*Call
-	Streams []Stream
-	FileRuns  []FileRun
-	Faults    map[string]int
-	Steps     map[string]int // that the operator took
-	Upgraded  int64          // calls that began before this may have met the earlier release
-	Installs  []Install      // in order, if the cluster began on the earlier release
-	Disaster  *Disaster
-	Returns   []Return
-	Story     []string      // what was done to the nodes
-	Starts    int           // of processes
-	Crashes   []string      // processes that ended by themselves, commands that should have worked, and broken protocols
-	Stalled   time.Duration // how long the checker itself was kept from running
-	Stuck     string        // why the cluster did not recover, if it did not
+	Streams     []Stream
+	FileRuns    []FileRun
+	Faults      map[string]int
+	Steps       map[string]int // that the operator took
+	Upgraded    int64          // calls that began before this may have met the earlier release
+	Installs    []Install      // in order, if the cluster began on the earlier release
+	Disaster    *Disaster
+	Returns     []Return
+	Story       []string      // what was done to the nodes
+	Starts      int           // of processes
+	Crashes     []string      // processes that ended by themselves, commands that should have worked, and broken protocols
+	Stalled     time.Duration // how long the checker itself was kept from running
+	Stuck       string        // why the cluster did not recover, if it did not
 
 	// The log after the recovery, with the certificate for exactly these entries.
 	Log         []Entry

@@ -107,16 +107,16 @@ type Ledger struct {
 	memory
 	payers     map[string]*payer
 	notesBegan uint64
-	chains map[string]past[link]
+	chains     map[string]past[link]
 
 	// Of the entry that is being applied:
-	index     uint64
-	submitter string
-	memoSize  int
-	idTime    int64
-	lines     []record.Line
+	index       uint64
+	submitter   string
+	memoSize    int
+	idTime      int64
+	lines       []record.Line
 	entry, ends uint64 // with leg and done, the fields of its result
-	leg, done uint32
+	leg, done   uint32
 }
 
 // NewLedger returns an empty ledger under rules 1.
