@@ -9,7 +9,6 @@ import (
 	"tally/internal/base/manysha"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/knownbugs"
-	"tally/verify"
 )
 
 func TestARowsPathDoesNotShowWhichOfItsNeighboursWasWritten(t *testing.T) {
