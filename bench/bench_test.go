@@ -10,6 +10,22 @@ import (
 	"tally/internal/testing/lab/report"
 )
 
+func TestTheSearchBracketsTheLimit(t *testing.T) {
+	for _, limit := range []float64{0, 17_000, 40_000, 233_000} {
+		var tried []float64
+		best := 0.0
+		err := findPeaks([]string{"a"}, 40_000, func(_ string, rate float64) (bool, error) {
+			if tried = append(tried, rate); rate <= limit {
+				best = max(best, rate)
+			}
+			return rate <= limit, nil
+		})
+		if err != nil || limit-best > max(limit/10, 5000) || len(tried) > 8 || slices.Contains(tried, 0) {
+			t.Errorf("limit %v: tried %v (%v)", limit, tried, err)
+		}
+	}
+}
+
 func TestTheSearchBracketsEachSystemsLimitInTurn(t *testing.T) {
 	limits := map[string]float64{"a": 0, "b": 17_000, "c": 40_000, "d": 233_000}
 	tried, best, turns := map[string][]float64{}, map[string]float64{}, ""

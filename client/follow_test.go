@@ -93,7 +93,7 @@ func describe(account uint64, m client.Movement) string {
 
 func TestAStreamGivesWhatTheStatementsDo(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]testcluster.Options{"new": {}, "from rules 3": {ThirdRules: true}, "from rules 1": {Unswitched: true}} {
+	for name, options := range map[string]testcluster.Options{"new": {}, "from rules 5": {FifthRules: true}, "from rules 3": {ThirdRules: true}, "from rules 1": {Unswitched: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.Start(t, options)

@@ -28,13 +28,13 @@ func TestListsFindEveryAccountAndShowEveryAbsence(t *testing.T) {
 			for i := range uint64(opens) {
 				switch i {
 				case opens / 10:
-					l.Begin(machine.Terms{Version: 4, Previous: 3})
+					l.Begin(machine.Terms{Version: 6, Previous: 3})
 				case opens / 2:
 					frozen := l.Snapshot()
 					if l = New("bank"); l.Restore(io.NewSectionReader(frozen, 0, frozen.Size())) != nil {
 						t.Fatal("its snapshot does not load")
 					}
-					l.Begin(machine.Terms{Version: 4, Previous: 4})
+					l.Begin(machine.Terms{Version: 6, Previous: 6})
 				}
 				number, count := next(random, i)
 				free, had := true, l.Accounts()
@@ -66,10 +66,10 @@ func TestListsFindEveryAccountAndShowEveryAbsence(t *testing.T) {
 	}
 }
 
-func TestOnlyVersion4LiftsTheCapOnAccounts(t *testing.T) {
+func TestOnlyVersion6LiftsTheCapOnAccounts(t *testing.T) {
 	t.Parallel()
 	for _, logged := range []map[string]uint64{nil, {"all_accounts": math.MaxUint64}} {
-		if old, now := readBounds(logged, 3)[boundAllAccounts], readBounds(logged, 4)[boundAllAccounts]; old != MaxRecords || now != MaxAccounts {
+		if old, now := readBounds(logged, 5)[boundAllAccounts], readBounds(logged, 6)[boundAllAccounts]; old != MaxRecords || now != MaxAccounts {
 			t.Errorf("with the bounds %v, the cap goes from %d to %d", logged, old, now)
 		}
 	}

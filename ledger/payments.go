@@ -178,5 +178,5 @@ func (b *book) hasOldLines(n *name) bool {
 
 // seesOldLine is [book.sees] for such a line. A line's other spellings are searched with its reference, which is checked when it is booked.
 func (b *book) seesOldLine(n *name, plain Command) bool {
-	return !b.hasOldLines(n) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
+	return !b.hasOldLines(n) || !MayRepeat(plain) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
 }

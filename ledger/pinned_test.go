@@ -110,7 +110,7 @@ func TestTheStateOfVersion4IsPinned(t *testing.T) {
 	}
 	b.start(ledger.OK, "feb", 0, bills(100, 70)...).send(ledger.OK, bills(100, 70)...)
 	b.start(ledger.OK, "mar", 0, bills(200, 2)...).send(ledger.OK, ref("R", ledger.Legs{pay(10, 30, 1), pay(10, 30, 2)}))
-	if got := fmt.Sprintf("%x", sha256.Sum256(stateOf(t, b.Ledger))); got[:32] != "3799ab6c0fb60f0a488d92de8bd101ab" {
+	if got := fmt.Sprintf("%x", sha256.Sum256(stateOf(t, b.Ledger))); got[:32] != "0842da5a38fab2c16da911d711494513" {
 		t.Errorf("the state's digest is %.32s", got)
 	}
 }

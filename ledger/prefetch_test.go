@@ -10,7 +10,7 @@ import (
 
 func TestWhatPrefetchRemembersChangesNoResult(t *testing.T) {
 	t.Parallel()
-	random, shown, plain := rand.New(rand.NewPCG(1, 2)), newBank(t, nil), newBank(t, nil)
+	random, shown, plain := rand.New(rand.NewPCG(1, 2)), newBankOf(t, 6, nil), newBankOf(t, 6, nil)
 	number := func() uint64 { return 97 * random.Uint64N(3000) } // many more than it has places for, and zero too
 	for range 200 {
 		commands := make([][]byte, random.IntN(200))
@@ -32,7 +32,7 @@ func TestWhatPrefetchRemembersChangesNoResult(t *testing.T) {
 }
 
 func TestPrefetchAllocatesNothing(t *testing.T) {
-	b, commands := newBank(t, nil), [][]byte{pay(10, 20, 1).Encode()}
+	b, commands := newBankOf(t, 6, nil), [][]byte{pay(10, 20, 1).Encode()}
 	if n := testing.AllocsPerRun(100, func() { b.Prefetch(commands) }); n > 0 {
 		t.Errorf("it makes %v allocations", n)
 	}

@@ -138,7 +138,7 @@ func checkBooks(t *testing.T, d *drawer, newest map[uint64]machine.Line) {
 
 func TestMoneyIsKeptAndARestoredNodeAgrees(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint64{3, 4} {
+	for _, version := range []uint64{3, 4, 5, 6} {
 		t.Run(fmt.Sprint("across the switch to version ", version), func(t *testing.T) {
 			t.Parallel()
 			keepMoney(t, version)
@@ -184,7 +184,7 @@ func keepMoney(t *testing.T, version uint64) {
 			}
 		}
 	}
-	if len(seen) < 18 {
+	if len(seen) < 18 && version < 6 || len(seen) < 17 { // Version 5 already takes no line of a file.
 		t.Errorf("the commands met only %v", seen)
 	}
 }

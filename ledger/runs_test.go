@@ -113,7 +113,7 @@ var smallRuns = map[string]uint64{"recent_references": 128}
 
 func TestAReferenceOnDiskIsKnownOnlyByASearchWithoutAGap(t *testing.T) {
 	t.Parallel()
-	h := newHostedBank(t, 4, smallRuns)
+	h := newHostedBank(t, 6, smallRuns)
 	h.flood("ann")
 	bill, early := ref("A", pay(10, 20, 5)), h.search("ann", ref("A", pay(10, 20, 5)))
 	h.searched(ledger.OK, "ann", bill)
@@ -136,7 +136,7 @@ func TestAReferenceOnDiskIsKnownOnlyByASearchWithoutAGap(t *testing.T) {
 	h.has(10, 90, 0)
 
 	query := ledger.ReferenceQuery("ann", "A")
-	if got := ask[ledger.ReferenceState](h.bank, "ann", query); got != (ledger.ReferenceState{Forgotten: today.UnixMilli()}) {
+	if got := ask[ledger.ReferenceState](h.bank, "ann", query); got != (ledger.ReferenceState{Forgotten: ledger.AnyDate}) { // It is spent, too.
 		t.Errorf("with no search, the answer is %+v", got)
 	}
 	if got := ask[ledger.ReferenceState](h.bank, "ann", h.searchedQuery(query)); got != (ledger.ReferenceState{Booked: true, Entry: first}) {
@@ -151,7 +151,7 @@ func (h *hostedBank) searchedQuery(query []byte) []byte {
 
 func TestAQueryWhoseSearchWasOvertakenIsNotCalledBad(t *testing.T) {
 	t.Parallel()
-	h := newHostedBank(t, 4, smallRuns)
+	h := newHostedBank(t, 6, smallRuns)
 	h.flood("ann")
 	query := h.searchedQuery(ledger.ReferenceQuery("ann", "A"))
 	h.flood("ann")
@@ -162,7 +162,7 @@ func TestAQueryWhoseSearchWasOvertakenIsNotCalledBad(t *testing.T) {
 
 func TestARunLeavesMemoryOnlyAfterTwoSeatsAgreeOnIt(t *testing.T) {
 	t.Parallel()
-	h := newHostedBank(t, 4, smallRuns)
+	h := newHostedBank(t, 6, smallRuns)
 	for n := range 130 {
 		h.want(ledger.OK, "ann", ref(fmt.Sprint(n), ledger.Note("")))
 	}
@@ -220,7 +220,7 @@ func TestFloorsAndReturnsOutliveTheUpgradeAndTheRuns(t *testing.T) {
 
 func TestALineIsStoppedByAnotherSpellingOnDisk(t *testing.T) {
 	t.Parallel()
-	h := newHostedBank(t, 4, smallRuns)
+	h := newHostedBank(t, 6, smallRuns)
 	h.want(ledger.OK, "ann", ref("000417", pay(10, 20, 5)))
 	paid, line := h.step.Index, ref("417", pay(10, 20, 5))
 	h.flood("ann")
@@ -235,7 +235,7 @@ func TestALineIsStoppedByAnotherSpellingOnDisk(t *testing.T) {
 
 func TestALedgerInsideAnotherMachineKeepsNoRuns(t *testing.T) {
 	t.Parallel()
-	b := newBank(t, smallRuns)
+	b := newBankOf(t, 6, smallRuns)
 	if b.UseRuns(b) != nil {
 		t.Fatal("it offers runs")
 	}
@@ -278,7 +278,7 @@ type searchedCommand struct {
 }
 
 func (s *searchStory) tell(t *testing.T) {
-	nodes, plain := []*hostedBank{newHostedBank(t, 4, smallRuns), newHostedBank(t, 4, smallRuns)}, newBank(t, nil)
+	nodes, plain := []*hostedBank{newHostedBank(t, 6, smallRuns), newHostedBank(t, 6, smallRuns)}, newBankOf(t, 6, nil)
 	for _, b := range []*bank{nodes[0].bank, nodes[1].bank, plain} {
 		b.want(ledger.OK, issuer, ledger.Legs{pay(1, 10, 1e9), pay(1, 20, 1e9)})
 	}
@@ -365,12 +365,12 @@ func (s *searchStory) apply(t *testing.T, nodes []*hostedBank, plain *bank, c se
 
 // BenchmarkRuns books references at the default bounds, once runs come and go, and tells the memory that they take.
 func BenchmarkRuns(b *testing.B) {
-	for name, version := range map[string]uint64{"version 3": 3, "version 4": 4} {
+	for name, version := range map[string]uint64{"version 3": 3, "version 6": 6} {
 		b.Run(name, func(b *testing.B) {
 			before, h := heap(), newHostedBank(b, version, nil)
 			var took time.Duration
 			const perRound = 1 << 20
-			rounds := map[uint64]int{3: 18, 4: 11}[version] // The last is timed.
+			rounds := map[uint64]int{3: 18, 6: 11}[version] // The last is timed.
 			for round := range rounds {
 				commands := make([][]byte, perRound)
 				for i := range commands {
@@ -408,7 +408,7 @@ func BenchmarkRuns(b *testing.B) {
 func TestNoSearchReturnsAPaymentWhoseReturnsAreForgotten(t *testing.T) {
 	t.Parallel()
 	for _, runsGoFirst := range []bool{false, true} {
-		h, bill := newHostedBank(t, 4, smallRuns), ref("A", pay(10, 20, 5))
+		h, bill := newHostedBank(t, 6, smallRuns), ref("A", pay(10, 20, 5))
 		back := ledger.Return{Payment: ledger.Payment{Submitter: "ann", Reference: bill.Reference, From: 10, To: 20, Amount: 5}, Amount: 5}
 		h.flood("ann")
 		h.searched(ledger.OK, "ann", bill)

@@ -16,7 +16,7 @@ func TestACommandIsDeniedUnlessItsNameHasAListedKey(t *testing.T) {
 	l := &log{Applier: state.NewApplier(echo{newProbe()})}
 	want := func(name, result string) {
 		t.Helper()
-		stored := logtest.Must(l.Applier.Apply(1, verify.Entry{Kind: verify.KindCommand, Submitter: name}))
+		stored := logtest.Must(l.Applier.Apply(1, verify.Entry{Kind: verify.KindCommand, Submitter: name}, verify.Hash{}))
 		if got := string(verify.ResultOf(stored)); got != result {
 			t.Errorf("a command of %s gives %q, not %q", name, got, result)
 		}
@@ -49,7 +49,7 @@ func TestADeniedTryEndsTheEarlierOnesAndARevokedNameHoldsUpNoLaterOne(t *testing
 			e.Command = ledger.Referenced{Reference: ledger.Reference{Text: "R"}, Command: ledger.Open{Account: 7}}.Encode()
 			binary.BigEndian.PutUint64(e.ID[:], uint64(time)<<16|0x7000)
 			e.ID[8] = 0x80
-			if got := logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(9, e))))); got.Code != want {
+			if got := logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(9, e, verify.Hash{}))))); got.Code != want {
 				t.Errorf("with the row %s, a try of %s at %+d ms is %v, not %v", row, name, time-now, got.Code, want)
 			}
 		}
@@ -72,7 +72,7 @@ func BenchmarkListing(b *testing.B) {
 				l.amend(state.BeginListing())
 			}
 			for i := 0; b.Loop(); i++ {
-				logtest.Must(l.Applier.Apply(1, verify.Entry{Kind: verify.KindCommand, Submitter: names[i%len(names)]}))
+				logtest.Must(l.Applier.Apply(1, verify.Entry{Kind: verify.KindCommand, Submitter: names[i%len(names)]}, verify.Hash{}))
 			}
 		})
 	}

@@ -120,7 +120,7 @@ func (x *Index) OfTerms(state *replica.Proved, terms machine.Slot) (Owner, error
 	return Owner{id, x.owners[id].name}, nil
 }
 
-// Row gives the slot of an owner's row. There is none before version 4 of the ledger.
+// Row gives the slot of an owner's row. There is none before version 6 of the ledger.
 func (x *Index) Row(state *replica.Proved, id ID) (_ machine.Slot, found bool, _ error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()

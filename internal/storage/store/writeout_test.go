@@ -100,7 +100,7 @@ func TestALargeSyncGoesInPieces(t *testing.T) {
 	})
 }
 
-func TestSyncsWriteEachByteOnce(t *testing.T) {
+func TestABusyVoterWritesEachByteOnce(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d, s := openMetered(t)

@@ -113,7 +113,7 @@ type VoterStatus struct {
 	Stages []*StageLatency `protobuf:"bytes,35,rep,name=stages,proto3" json:"stages,omitempty"`
 	// Set if it has saved commands in the last ten seconds.
 	Recent *RecentLatency `protobuf:"bytes,36,opt,name=recent,proto3" json:"recent,omitempty"`
-	// The mean time by which its host has held it up of late. Zero before rules 4.
+	// The mean time by which its host has held it up of late. Zero before rules 6.
 	HeldUpMs float64 `protobuf:"fixed64,40,opt,name=held_up_ms,json=heldUpMs,proto3" json:"held_up_ms,omitempty"`
 	// That is far more than another voter's, so the cluster works round it.
 	Faltering     bool `protobuf:"varint,41,opt,name=faltering,proto3" json:"faltering,omitempty"`

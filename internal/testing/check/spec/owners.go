@@ -36,7 +36,7 @@ func sight(e record.Entry, owner string) byte {
 }
 
 func (l *Ledger) extendChains(e record.Entry, o Outcome) {
-	if l.version < 4 || len(o.Lines) == 0 {
+	if l.version < 6 || len(o.Lines) == 0 {
 		return
 	}
 	if e.Kind != record.KindCommand {

@@ -133,7 +133,7 @@ func (l *Ledger) remember(b *Booking) {
 // mostBlocks knows nothing of runs, searches or disks, since none of those may show in a result.
 // A bound that makes the ledger use them is one that no schedule reaches.
 func (l *Ledger) mostBlocks() uint64 {
-	if recent, set := l.bounds["recent_references"]; set && l.version >= 4 && l.bounds["references"] >= 2*recent {
+	if recent, set := l.bounds["recent_references"]; set && l.version >= 6 && l.bounds["references"] >= 2*recent {
 		return latest
 	}
 	return l.blocksUnder("references")

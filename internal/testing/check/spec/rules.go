@@ -236,7 +236,7 @@ func (l *Ledger) settle(c Command) Code {
 		l.end(h)
 		l.move(h.From, -c.Number, -h.Amount)
 		l.move(h.To, c.Number, 0)
-		if l.version >= 4 {
+		if l.version >= 6 {
 			l.ends = h.From ^ h.To
 		}
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	ThirdRules bool
 	// FourthRules gives it a genesis like one of e0dc65d7, so that it runs rules 4 until its upgrade is finished.
 	FourthRules bool
+	// FifthRules gives it a genesis like one of 8b2565ed, so that it runs rules 5 until its upgrade is finished.
+	FifthRules bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -133,6 +135,8 @@ func New(t testing.TB, options Options) *Cluster {
 		c.setNonce("rules 2\nrules 3\n")
 	case options.FourthRules:
 		c.setNonce("rules 2\nrules 3\nand 4\n")
+	case options.FifthRules:
+		c.setNonce("rules 2\nrules 3\nand 4\n& 5\n")
 	}
 	t.Cleanup(c.end)
 	return c
