@@ -10,11 +10,11 @@ import (
 )
 
 // The first try is held up on its way, and arrives after its resend was refused and the account has been filled.
-func TestARefusalIsFinalOnlyForItsOwnID(t *testing.T) {
+func TestARefusalIsFinalForAnEarlierTry(t *testing.T) {
 	b := startBank(t)
 	for account, sameID := range map[uint64]bool{10: true, 11: false} {
 		first, second := client.NewID(), client.NewID()
-		want, balance := ledger.OK, int64(50)
+		want, balance := ledger.Displaced, int64(200) // From version 5 on, a refusal binds the earlier tries of its reference too.
 		if sameID {
 			second, want, balance = first, ledger.Overdraft, 200
 		}

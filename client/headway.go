@@ -6,11 +6,7 @@ import (
 	"tally/verify"
 )
 
-// movementsPoll is how often a stream that polls asks for a newer state hash. One comes about every second.
-const movementsPoll = 250 * time.Millisecond
-
 // headway tells a stream that polls whether its node still moves on.
-// PORT: no stream polls now, so only its two tests use this. Make them hold [streaming] to the same, and then delete it.
 type headway struct {
 	newest verify.Tail
 	proved uint64 // the longest state so far

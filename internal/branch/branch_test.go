@@ -176,8 +176,8 @@ func TestABranchSaysWhatItCannotAnswer(t *testing.T) {
 	if out := b.MustRun(append([]string{"statement", "10"}, at...)...); !strings.Contains(out, "7 bytes, not at this branch") {
 		t.Errorf("without memos, the statement is %s", out)
 	}
-	for _, account := range []uint64{2000, 5} {
-		if _, err := b.teller.Balance(b.Context(), account, client.Freshness{}); !errors.Is(err, client.ErrDenied) {
+	for account, want := range map[uint64]error{2000: client.ErrDenied, 5: client.ErrNotFound} { // A branch's refusal is put to a voter.
+		if _, err := b.teller.Balance(b.Context(), account, client.Freshness{}); !errors.Is(err, want) {
 			t.Errorf("account %d: %v", account, err)
 		}
 	}

@@ -26,8 +26,6 @@ const alarmIDsMissing = "ids_missing"
 // archiveAfter is how long the other voters have to lend the ids. Reading them from the archive takes whole entries.
 const archiveAfter = 2 * time.Second
 
-var errListed = errors.New("all ids before the index are listed")
-
 // RecentIDs implements snapshot.Source.
 func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten int64, err error) {
 	r, view := s.r, s.r.View()
@@ -35,17 +33,11 @@ func (s *snapshots) RecentIDs(before uint64, each func(store.Known)) (forgotten 
 	if !r.cfg.Voter || r.store.LacksIDs() || view.Certificate.Size < before {
 		return 0, unfit
 	}
-	err = r.store.IDsAfter(view.Certificate.Forgotten, func(k store.Known) error {
-		if k.Index < before {
-			each(k)
-		} else if k.Index >= r.store.First() { // From there on they come in the log's order, and reading them would send nothing.
-			return errListed
-		}
+	// Reading the later ids would send nothing, and IDsAfter reads ahead of what it yields.
+	err = r.store.IDsUpTo(before, view.Certificate.Forgotten, func(k store.Known) error {
+		each(k)
 		return nil
 	})
-	if errors.Is(err, errListed) {
-		err = nil
-	}
 	// Since the view was taken, retention may have dropped more ids, or a snapshot all of them.
 	if r.store.LacksIDs() {
 		return 0, unfit

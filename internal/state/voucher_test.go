@@ -12,7 +12,9 @@ import (
 
 func TestACommandInDoubtCountsOnlyBehindTheVoucherOfAVoterThatKnewOfTheRevocation(t *testing.T) {
 	l := &log{Applier: state.NewApplier(echo{newProbe()})}
-	apply := func(e verify.Entry) string { return string(verify.ResultOf(logtest.Must(l.Applier.Apply(1, e, verify.Hash{})))) }
+	apply := func(e verify.Entry) string {
+		return string(verify.ResultOf(logtest.Must(l.Applier.Apply(1, e, verify.Hash{}))))
+	}
 	command := func(id byte) verify.Entry {
 		return verify.Entry{ID: verify.ID{id}, Kind: verify.KindCommand, Submitter: "ann"}
 	}

@@ -258,7 +258,7 @@ func CheckHolder(id pki.Identity, address string) error {
 	case id.Roles == 0:
 		return fmt.Errorf("%s needs at least one role", id.Name)
 	case verify.Owner(id.Name) != id.Name && id.Roles.Has(^pki.OfOwner):
-		return fmt.Errorf("%.64q: a name with a + is one of its owner's credentials, so its role is client or viewer", id.Name)
+		return fmt.Errorf("%.64q: a name with a + is one of its owner's credentials, so its one role is client or viewer", id.Name)
 	case id.Roles == pki.Voter || id.Roles == pki.Learner || id.Roles == pki.Notary:
 		if err := CheckAddress(address); err != nil {
 			return fmt.Errorf("the address of %s: %w", id.Name, err)
