@@ -25,14 +25,14 @@ func firstFault(t *testing.T, b *referencestest.Books) verify.Kind {
 	return 0
 }
 
-func TestAnAuditFindsAReferenceThatAFalseSearchBookedTwice(t *testing.T) {
+func TestAnAuditFindsAFalseSearch(t *testing.T) {
 	t.Parallel()
 	b, again := referencestest.New(), referencestest.Note("ann", 0)
 	b.Claim(0)
 	b.Drop()
 	missed := references.Search{First: 1, Next: 3, Prefixes: b.Catalog().Keys.OfCommand(nil, "ann", again.Command)}
 	b.Append(verify.Entry{Kind: verify.KindSearch, Submitter: "a", Command: missed.Append(nil)})
-	if code := logtest.Must(ledger.ParseResult(b.Append(again))).Code; code != ledger.OK || firstFault(t, b) != verify.KindSearch {
+	if code := logtest.Must(ledger.ParseResult(b.Append(again))).Code; code != ledger.TooOld || firstFault(t, b) != verify.KindSearch { // It is spent, so it is not booked again.
 		t.Errorf("the repeat is %v, and the audit blames %v", code, firstFault(t, b))
 	}
 }
