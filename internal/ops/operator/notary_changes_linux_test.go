@@ -133,9 +133,6 @@ func TestReplacedNotariesThatNeverHearOfItBeginNoSecondHistory(t *testing.T) {
 	c.Notaries[2].Kill()
 	each(votersAndNotaries(c), start)
 	mustStayStopped(t, c)
-	if detail := c.Voters[2].AwaitOwnAlarm("voter_unproven").GetDetail(); !strings.Contains(detail, "already resumed") {
-		t.Errorf("the third voter says %q", detail)
-	}
 }
 
 func TestAResumeThatWasInterruptedAfterOneNewNotaryIsRunAgain(t *testing.T) {

@@ -164,7 +164,7 @@ func (s sample) sentBefore(line record.FileLine) {
 	s.FileRuns = append(s.FileRuns, record.FileRun{Batch: s.lastFile().Batch, Lines: []record.FileLine{line}, Exit: -1})
 }
 
-var fileBreaches = []breach{
+var listingBreaches = []breach{
 	{"P5 balances", "an account left out", func(s sample) {
 		c := s.last(record.ListAccounts, ofAdmin)
 		c.Answer.Accounts = c.Answer.Accounts[1:]
@@ -173,6 +173,9 @@ var fileBreaches = []breach{
 		c := s.last(record.Tail, hasEntry)
 		c.Request.Postings, c.Answer.Entries[0].Postings = true, append(c.Answer.Entries[0].Postings, record.Posting{Amount: 1})
 	}},
+}
+
+var fileBreaches = []breach{
 	{"no line", "a line booked again", func(s sample) { s.Log = append(s.Log, *s.paidLine()) }},
 	{"no line", "both versions of an edited line", func(s sample) { s.sentBefore(s.payVersion()) }},
 	{"no line", "a payment that is in no file", func(s sample) { s.payVersion() }},
@@ -404,14 +407,18 @@ func TestASuccessorMayGiveUpOnlyAnAttachmentThatNoFullSurvivorHadAndOnlyIfAllowe
 func TestEachCheckFiresOnARecordThatBreaksIt(t *testing.T) {
 	for place, check := range checks {
 		planted := 0
-		for i, breach := range slices.Concat(breaches, fileBreaches) {
+		for i, breach := range slices.Concat(breaches, fileBreaches, listingBreaches) {
 			if !strings.HasPrefix(check.name, breach.check) {
 				continue
 			}
 			planted++
 			t.Run(check.name+"/"+breach.what, func(t *testing.T) {
 				t.Parallel()
-				s := loadFrom(t, map[bool]string{true: samplePath, false: filesPath}[i < len(breaches)])
+				path := map[bool]string{true: samplePath, false: filesPath}[i < len(breaches)]
+				if i >= len(breaches)+len(fileBreaches) {
+					path = listingsPath
+				}
+				s := loadFrom(t, path)
 				breach.plant(s)
 				if v := s.verdicts()[place]; v.Violations == 0 {
 					t.Errorf("it passed %d cases", v.Cases)

@@ -75,3 +75,24 @@ func TestTheSamplesHaveEveryOperationAndEveryResult(t *testing.T) {
 		t.Errorf("%d holds expired, or no reference was forgotten", expiries)
 	}
 }
+
+// This sample is from version 6 of the ledger, and has listings of accounts and postings.
+const listingsPath = "testdata/listings.json.gz"
+
+var listingSource = flag.String("listing-sample", "", "make the listings' sample anew from this record of a short schedule")
+
+func TestARecordOfVersion6PassesEveryCheck(t *testing.T) {
+	if *listingSource != "" {
+		s := loadFrom(t, *listingSource)
+		thin(s.Record)
+		s.BranchCalls, s.Streams = nil, nil
+		if err := s.Save(listingsPath); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, v := range loadFrom(t, listingsPath).verdicts() {
+		if v.Violations > 0 {
+			t.Errorf("%+v", v)
+		}
+	}
+}

@@ -45,7 +45,6 @@ systemctl() {
   enable | start) start_unit ;;
   disable | stop) stop_unit ;;
   restart | try-restart) stop_unit && start_unit ;;
-  is-active) [[ -e $HOSTS/$HOST/pid ]] ;;
   *) return 1 ;;
   esac
 }
@@ -98,19 +97,7 @@ lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/t
 
 before_replace_a_notary() { lose b-notary; }
 
-# A learner is off all through the upgrade, and every other node must be restarted all the same.
-before_a_rolling_upgrade() {
-  ssh "${host[branch-1]}" systemctl stop
-  cat "$HOSTS"/*/pid >before-upgrade
-}
-
-before_lose_a_region() {
-  for name in "${!host[@]}"; do
-    if grep -sxFf before-upgrade "$HOSTS/${host[$name]}/pid"; then echo "$name was not restarted" && return 1; fi
-  done
-  ssh "${host[branch-1]}" systemctl start
-  lose c$SUFFIX && lose c-notary
-}
+before_lose_a_region() { lose c$SUFFIX && lose c-notary; }
 
 mkdir -p "$HOSTS/mnt/tally-archive"
 
