@@ -118,7 +118,7 @@ func TestALargeStateRestartsFromItsDeltasAndSavedHashes(t *testing.T) {
 	base := l.Status().Snapshot
 	for round := 0; round < 3 || l.Status().Snapshot == base; round++ {
 		if l.save(); round == 1 { // The deltas are then worth folding, once enough log has come.
-			l.submit(slices.Repeat([]ledger.Command{ledger.Transfer{To: 1, Amount: 1}}, 32_000)...)
+			l.submit(slices.Repeat([]ledger.Command{ledger.Transfer{To: 1, Amount: 1}}, 66_000)...)
 		}
 		l.save()
 		if round == 1 {
