@@ -21,7 +21,7 @@ func TestARevokedKeysIDThatIsDatedAheadHoldsUpNoLaterTry(t *testing.T) {
 	try := func(name string, time int64) ledger.Code {
 		command := ledger.Referenced{Reference: ledger.Reference{Text: "R"}, Command: ledger.Open{Account: 7}}
 		e := verify.Entry{ID: verify.NewID(time, [10]byte{}), Kind: verify.KindCommand, Submitter: name, Command: command.Encode()}
-		return logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(9, e))))).Code
+		return logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(9, e, verify.Hash{}))))).Code
 	}
 	if code := try("ann+till", now+50_000); code != ledger.Denied {
 		t.Fatalf("the revoked key's try is %v", code)
