@@ -26,5 +26,3 @@ func (*Steering) Paced(net.Conn) {}
 
 // Steer does nothing, since only Linux lets a connection choose.
 func (*Steering) Steer(net.Conn, int) {}
-
-func emptyQueue(context.Context, net.Listener) {}
