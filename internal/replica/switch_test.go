@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"tally/internal/replica"
@@ -101,5 +102,13 @@ func TestANewClustersSwitchGoesNoFurtherThanItsGenesisSays(t *testing.T) {
 				t.Errorf("it logs rules %d and ledger version %d: %v", facts.Rules(), facts.MachineVersion(), err)
 			}
 		})
+	}
+}
+
+func TestANodeRefusesAClusterThatBeganUnderLaterRules(t *testing.T) {
+	genesis := newWorld(t).log.Genesis
+	copy(genesis.Nonce[:], append([]byte("rules 2\nborn in "), verify.Rules+1))
+	if _, err := replica.Open(t.Context(), replica.Config{Genesis: genesis}); err == nil || !strings.Contains(err.Error(), "run the build that made it") {
+		t.Errorf("got %v", err)
 	}
 }

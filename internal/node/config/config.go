@@ -31,6 +31,10 @@ import (
 // Version is the format of both kinds of settings file.
 const Version = 1
 
+// FounderVersion is the same format, in the settings of a new cluster's first voters. Builds before rules 6 refuse it.
+// They cannot read the genesis's mark of later rules, and would start the cluster under rules 2.
+const FounderVersion = 2
+
 // The names that tally init gives its files.
 const (
 	NodeFile       = "node.json"
@@ -112,7 +116,7 @@ type Connection struct {
 // ReadNode reads a node's settings from a file, or from node.json in a folder.
 func ReadNode(path string) (Node, error) {
 	n := Node{file: fileAt(path, NodeFile)}
-	dir, err := read(n.file, &n, &n.Access)
+	dir, err := read(n.file, &n, &n.Access, FounderVersion)
 	resolve(dir, &n.Data, &n.MarkDir)
 	if !isURL(n.Archive) {
 		resolve(dir, &n.Archive)
@@ -123,7 +127,7 @@ func ReadNode(path string) (Node, error) {
 // ReadConnection reads connection settings from a file, or from connection.json in a folder.
 func ReadConnection(path string) (Connection, error) {
 	var c Connection
-	if _, err := read(fileAt(path, ConnectionFile), &c, &c.Access); err != nil {
+	if _, err := read(fileAt(path, ConnectionFile), &c, &c.Access, Version); err != nil {
 		return c, err
 	}
 	if err := errors.Join(checkAddresses("voters", c.Voters...), checkAddresses("learners", c.Learners...)); err != nil {
@@ -140,11 +144,11 @@ func fileAt(path, usualName string) string {
 	return path
 }
 
-func read(path string, v any, access *Access) (dir string, err error) {
+func read(path string, v any, access *Access, newest int) (dir string, err error) {
 	if err := jsonfile.Read(path, v); err != nil {
 		return "", err
 	}
-	if access.Version != Version {
+	if access.Version < Version || access.Version > newest {
 		return "", fmt.Errorf(`%s: this build reads files with "version": %d, and this one has %d`, path, Version, access.Version)
 	}
 	if err := access.check(); err != nil {

@@ -33,7 +33,7 @@ func TestPathsAreRelativeToTheFile(t *testing.T) {
 
 func TestBadSettingsNameTheirField(t *testing.T) {
 	for _, c := range [][3]string{
-		{`"version": 1`, `"version": 2`, `"version": 1`},
+		{`"version": 1`, `"version": 3`, `"version": 1`},
 		{`"genesis": "g.json", `, ``, `"genesis" is missing`},
 		{`"data": "data", `, ``, `"data" is missing`},
 		{`h:1`, `h`, `address: "h"`},

@@ -18,6 +18,9 @@ const maxAddresses = 8
 // writeSettings keeps settings that are already there: the holder's last credential may have been revoked.
 func (s *Site) writeSettings(h Holder, folder string) error {
 	access := config.Access{Version: config.Version, Genesis: config.GenesisFile, Credential: config.CredentialFile, CA: pki.CAFile}
+	if s.founding && h.Roles.Has(pki.Voter) {
+		access.Version = config.FounderVersion
+	}
 	var settings any = config.Node{Access: access, Data: "data", Address: h.Address, Peers: s.peersFor(h), Notary: h.Notary}
 	path := filepath.Join(folder, config.NodeFile)
 	if !h.Roles.Has(pki.Server) {

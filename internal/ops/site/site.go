@@ -32,6 +32,7 @@ import (
 type Site struct {
 	dir       string
 	authority *pki.Authority
+	founding  bool              // it is making a new cluster
 	informed  bool              // the log has just said whom it has revoked
 	refused   []string          // see Refused
 	lead      time.Duration     // of this host's clock over the voters', if they were asked
