@@ -17,6 +17,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -301,5 +302,37 @@ func TestAForkFromBeforeALearnersSnapshotIsFound(t *testing.T) {
 				return n.alarmed("conflict")
 			})
 		})
+	}
+}
+
+// The store has borrowed the ids of those entries, and to look up a leaf among them reads thousands.
+func TestAReplayOfTheArchiveDoesNotReadTheDiskForEachEntry(t *testing.T) {
+	w := newWorld(t)
+	voters := prunedAndIdle(w, newGated(t))
+	n := voters[2]
+	n.cut(true)
+	n.restart(func() { n.fs = disk.NewMem() })
+	testkit.Must(t, n.fetch(voters[0].address()))
+	n.follow(w.size())
+	testkit.Must(t, n.FetchIDs(t.Context()))
+	voters[0].kill()
+	voters[1].kill()
+	var reads atomic.Int64
+	n.restart(func() {
+		testkit.Must(t, disk.RemoveAll(n.fs, path.Join(dataDir, snapshot.Dir)))
+		n.storeFS = func(fsys disk.FS) disk.FS {
+			counted := disktest.Wrap(fsys)
+			counted.Set(func(op, _ string) error {
+				if op == "read" {
+					reads.Add(1)
+				}
+				return nil
+			})
+			return counted
+		}
+	})
+	w.until("it has replayed the archive", func() bool { return n.View().Applied })
+	if first := n.Store().First(); first < pack || reads.Load() > pack/4 {
+		t.Errorf("with %d entries in the archive alone, it read its disk %d times", first, reads.Load())
 	}
 }

@@ -163,7 +163,7 @@ func (s *instance) batches(from, to uint64) pipeline.Job[[]hashedRecord] {
 		var batch []hashedRecord
 		var work int64
 		err := s.r.store.Records(from, to, func(index uint64, record store.Record) error {
-			leaf, err := s.r.store.Leaf(index)
+			leaf, err := s.r.leafOf(index, &record.Entry)
 			if err != nil {
 				return err
 			}
@@ -182,4 +182,12 @@ func (s *instance) batches(from, to uint64) pipeline.Job[[]hashedRecord] {
 			yield(nil, err)
 		}
 	}
+}
+
+// leafOf takes a leaf from the store's index, if the entry is in the store. To look up one from the archive costs far more than to hash it.
+func (r *Replica) leafOf(index uint64, e *verify.Entry) (verify.Hash, error) {
+	if index < r.store.First() {
+		return e.Leaf(), nil
+	}
+	return r.store.Leaf(index)
 }
