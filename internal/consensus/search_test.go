@@ -39,8 +39,9 @@ func TestACutSkipsAReferenceWithNoSearchOnceARunIsClaimed(t *testing.T) {
 		{[]verify.Entry{command(1, referenced)}, 1},
 		{[]verify.Entry{{Kind: verify.KindRun}}, 1},
 		{[]verify.Entry{command(2, plain)}, 1},
-		{[]verify.Entry{command(3, plain), command(4, referenced)}, 0},
 		{[]verify.Entry{search, command(3, plain), command(4, referenced)}, 3},
+		{[]verify.Entry{command(5, plain), command(6, referenced)}, 0},
+		{[]verify.Entry{command(7, plain)}, 0}, // It would overtake those two.
 	} {
 		number := uint64(i + 1)
 		c.lane(1).batches[number] = &held{Batch: batchOf(1, number, slot.entries...)}
@@ -52,5 +53,12 @@ func TestACutSkipsAReferenceWithNoSearchOnceARunIsClaimed(t *testing.T) {
 			t.Errorf("the tail after batch %d is not of its ordering state", number)
 		}
 		top, l.order = l, must(parseOrder(l.order.encode())) // as after a restart
+	}
+	top = c.expand(top, Value{Now: 8000, Closes: true, Next: Plan{Boots: [seats]Boot{1, 5}}})
+	if top.order.takes(1) || !top.order.takes(5) {
+		t.Errorf("the next term has the same lane, and the stopped ones are %v", top.order.stopped)
+	}
+	if top = c.expand(top, Value{Now: 8000, Closes: true, Next: Plan{Boots: [seats]Boot{3, 5}}}); !top.order.takes(3) {
+		t.Error("the seat's next lane is stopped too")
 	}
 }

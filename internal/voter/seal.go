@@ -30,10 +30,11 @@ func (s *session) sealIfDue() {
 		s.mu.Unlock()
 		b.leaveOut(refused)
 	}
+	lost := s.lostBatches.Load()
 	b.refuseFollowers()
 	unnumbered, taken := consensus.NewBatch(b.run, b.sum), false
 	s.step(func(now consensus.Clock) {
-		if b.run.Len() == 0 {
+		if b.run.Len() == 0 || s.lostBatches.Load() != lost { // Its commands may be behind one that was lost since.
 			return
 		}
 		if batch := s.core.Submit(now, unnumbered); batch != nil {

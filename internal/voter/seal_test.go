@@ -105,3 +105,13 @@ func TestARefusalForAFullWindowEndsItsSeriesInLaterBatchesToo(t *testing.T) {
 		t.Errorf("the next: %v", got)
 	}
 }
+
+// The report of a lost batch waits behind the commits, and by then the core may have a new lane.
+func TestALostBatchEndsItsSeriesBeforeItIsReported(t *testing.T) {
+	batch, series := &consensus.Batch{}, new(Series)
+	s := &session{batches: map[*consensus.Batch]parcel{batch: {submissions: []submission{{entries: 1, series: []*Series{series}}}}}}
+	s.locate(consensus.Commit{Placed: []consensus.Placed{{Batch: batch}}})
+	if !series.broken.Load() || s.lostBatches.Load() != 1 {
+		t.Errorf("the series has ended: %v, and %d batches count as lost", series.broken.Load(), s.lostBatches.Load())
+	}
+}

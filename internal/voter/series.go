@@ -27,6 +27,18 @@ func (p parcel) inSeries() iter.Seq2[int, *Series] {
 	}
 }
 
+func (p parcel) breakSeries() {
+	for _, series := range p.inSeries() {
+		series.broken.Store(true)
+	}
+}
+
+// breakSeries follows the loss of a batch at once. Its report waits behind the commits, and the core may have a new lane before that.
+func (s *session) breakSeries(lost parcel) {
+	lost.breakSeries()
+	s.lostBatches.Add(1)
+}
+
 // refuseFollowers refuses each entry that is behind a refusal in its series, in this batch or an earlier one.
 func (b *sealed) refuseFollowers() {
 	var followers []error

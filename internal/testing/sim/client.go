@@ -44,9 +44,11 @@ func (w *world) submit(m *machine, entries ...verify.Entry) {
 	if !m.running() || m.core.Accepting() != nil {
 		return
 	}
-	run := must(verify.NewRun(entries...))
+	run := must(verify.NewRun(w.searched(entries)...))
 	m.step(func(now consensus.Clock) {
-		w.clients.at[m.core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))] = w.now
+		batch := m.core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+		w.clients.at[batch] = w.now
+		w.searches.submitted(batch)
 	})
 }
 
