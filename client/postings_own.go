@@ -34,6 +34,9 @@ func (r *Reader) ownPostings(ctx context.Context, query TailQuery, yield func(Po
 	if err := r.checkCursor(query.From, query.ReadIn); err != nil || query.finished() {
 		return err
 	}
+	if err := r.checkReached(ctx, query.From); err != nil {
+		return err
+	}
 	s := ownStream{Reader: r, query: query, yield: yield, until: *cmp.Or(query.Until, new(uint64(math.MaxUint64))), known: assets{}, batch: PostedBatch{Next: query.From}}
 	for u, err := range r.FollowOwner(ctx, OwnerQuery{Memos: query.Attachments}) {
 		if err == nil {

@@ -125,26 +125,25 @@ func (db *database) read(ctx context.Context, batches chan<- client.PostedBatch)
 
 // deal gives whatever has been read to the next idle connection. The connections copy rows side by side, and commit in turn.
 func (db *database) deal(ctx context.Context, tasks *errgroup.Group, batches <-chan client.PostedBatch) {
-	idle, turn, from := make(chan *pgx.Conn, len(db.conns)), make(chan struct{}), db.next
+	idle, last, from := make(chan *pgx.Conn, len(db.conns)), endedTurn(), db.next
 	for _, conn := range db.conns {
 		idle <- conn
 	}
-	close(turn)
 	for batch := range batches {
 		conn, s := <-idle, stretch{from, []client.PostedBatch{batch}}
 		for range min(len(batches), waitingBatches-1) {
 			s.batches = append(s.batches, <-batches)
 		}
-		own, next := turn, make(chan struct{})
+		before, own := last, last.next()
 		tasks.Go(func() error {
 			defer func() { idle <- conn }()
-			err := db.store(ctx, conn, s, own)
+			err := db.store(ctx, conn, s, before, own)
 			if err == nil {
 				db.Progress(s.last().Next, s.last().End)
-				close(next)
+				close(own.committed)
 			}
 			return err
 		})
-		turn, from = next, s.last().Next
+		last, from = own, s.last().Next
 	}
 }

@@ -91,6 +91,26 @@ func (o office) want(query, want string) {
 	}
 }
 
+func (o office) exportLog() string { return filepath.Join(o.Dir, "export.log") }
+
+// follow starts an export of the admin's that has no end.
+func (o office) follow(flags ...string) *child.Process {
+	p := logtest.Must(child.Start(o.exportLog(), o.export("admin", flags...)...))
+	o.t.Cleanup(func() { _ = p.Stop() })
+	return p
+}
+
+// await waits until a query gives true.
+func (o office) await(query string) {
+	o.t.Helper()
+	o.Await(func() error {
+		if got := o.ask(query); got != "[[t]]" {
+			return fmt.Errorf("%s gives %s; the export says %s", query, got, child.LogTail(o.exportLog(), 3))
+		}
+		return nil
+	})
+}
+
 // wantWhole holds a schema against the accounts that the cluster proves.
 func (o office) wantWhole(schema string, r *client.Client) {
 	o.t.Helper()
@@ -170,45 +190,31 @@ func TestEachRowIsThereOnceThroughKillsOfEitherSide(t *testing.T) {
 	t.Parallel()
 	o := startOffice(t, testcluster.Options{})
 	o.book(o.admin, ledger.Open{Account: 1000, Count: 50, Issuing: true}, "")
-	start := func() *child.Process {
-		p := logtest.Must(child.Start(filepath.Join(o.Dir, "export.log"), o.export("admin")...))
-		t.Cleanup(func() { _ = p.Stop() })
-		return p
-	}
-	export := start()
-	await := func(query string) {
-		t.Helper()
-		o.Await(func() error {
-			if got := o.ask(query); got != "[[t]]" {
-				return fmt.Errorf("%s gives %s; the export says %s", query, got, child.LogTail(filepath.Join(o.Dir, "export.log"), 3))
-			}
-			return nil
-		})
-	}
+	export := o.follow()
 	for _, fault := range []func(){
 		func() { export.Signal(syscall.SIGKILL); _ = export.Wait() },
 		func() { o.db.Crash(); o.db.Restart() },
 		func() { o.ask(`SELECT pg_terminate_backend(pid) FROM pg_locks WHERE NOT granted`) },
 		o.Voters[0].Kill,
 	} {
-		await(fmt.Sprint(`SELECT next_entry >= `, logtest.Must(o.admin.Barrier(o.Context())).MinIndex, ` FROM export_position`))
+		o.await(fmt.Sprint(`SELECT next_entry >= `, logtest.Must(o.admin.Barrier(o.Context())).MinIndex, ` FROM export_position`))
 		// The fault comes while a transaction has copied its entries, and not its postings.
 		locker := o.db.Connect()
 		logtest.Must(locker.Exec(o.Context(), `BEGIN; LOCK tally.postings IN SHARE MODE`))
 		o.pay(1500, 50, strings.Repeat("m", 2000))
-		await(`SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'`)
+		o.await(`SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'`)
 		fault()
 		_ = locker.Close(o.Context())
 		select {
 		case <-export.Done():
-			await(`SELECT count(*) = 0 FROM pg_locks WHERE locktype = 'advisory'`)
+			o.await(`SELECT count(*) = 0 FROM pg_locks WHERE locktype = 'advisory'`)
 			testkit.WantMessage(t, export.Wait(), "killed")
-			export = start()
+			export = o.follow()
 		default:
 		}
 		o.want(`SELECT count(*) = min(next_entry), max(entry) < min(next_entry), (SELECT sum(amount) FROM postings) FROM entries, export_position`, "[[t t 0]]")
 	}
-	await(`SELECT count(*) = 50 + 2 * 4 * 1500 FROM postings`)
+	o.await(`SELECT count(*) = 50 + 2 * 4 * 1500 FROM postings`)
 	o.MustFail(3, o.export("admin"), "another export")
 	testkit.Must(t, export.Stop())
 	o.wantWhole("tally", o.admin)
@@ -221,7 +227,7 @@ func TestAnExportWaitsOutAnIndexThatIsBeingMade(t *testing.T) {
 	o.book(o.admin, ledger.Open{Account: 1}, "")
 	locker := o.db.Connect()
 	logtest.Must(locker.Exec(o.Context(), `BEGIN; CREATE INDEX ON tally.entries (reference)`))
-	log, args := filepath.Join(o.Dir, "export.log"), o.export("admin", "--until", "now")
+	log, args := o.exportLog(), o.export("admin", "--until", "now")
 	args[2] += "&lock_timeout=200ms"
 	export := logtest.Must(child.Start(log, args...))
 	t.Cleanup(func() { _ = export.Stop() })
@@ -239,6 +245,38 @@ func TestAnExportWaitsOutAnIndexThatIsBeingMade(t *testing.T) {
 	}
 	testkit.Must(t, locker.Close(o.Context()))
 	if said := awaitSaid("has all that you may read"); strings.Count(said, "has the first 0 entries") != 1 {
+		t.Errorf("the export says %s", said)
+	}
+	o.wantWhole("tally", o.admin)
+}
+
+func TestAnIndexIsMadeBetweenTwoTransactionsOfAnExport(t *testing.T) {
+	t.Parallel()
+	o := startOffice(t, testcluster.Options{})
+	o.MustRun(o.export("admin", "--until", "now")...)
+	export := o.follow("--connections", "4")
+
+	// An earlier transaction is held up before it has locked the entries, and a later one has locked them.
+	locker, indexer := o.db.Connect(), o.db.Connect()
+	defer indexer.Close(o.Context())
+	logtest.Must(locker.Exec(o.Context(), `BEGIN; LOCK tally.accounts IN SHARE MODE`))
+	o.book(o.admin, ledger.Open{Account: 1000, Count: 2, Issuing: true}, "")
+	o.await(`SELECT count(*) > 0 FROM pg_locks WHERE relation = 'accounts'::regclass AND NOT granted`)
+	last := o.book(o.admin, ledger.Transfer{From: 1000, To: 1001, Amount: 1}, "")
+	o.await(`SELECT count(*) > 0 FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE relation = 'entries'::regclass AND mode = 'RowExclusiveLock' AND granted AND backend_type = 'client backend' AND clock_timestamp() - xact_start > '1s'`)
+	made := make(chan error, 1)
+	go func() {
+		_, err := indexer.Exec(o.Context(), `CREATE INDEX ON tally.entries (reference)`)
+		made <- err
+	}()
+	o.await(`SELECT count(*) > 0 FROM pg_locks WHERE relation = 'entries'::regclass AND mode = 'ShareLock' AND NOT granted`)
+	testkit.Must(t, locker.Close(o.Context()))
+
+	testkit.Must(t, <-made)
+	o.await(fmt.Sprint(`SELECT next_entry > `, last, ` FROM export_position`))
+	testkit.Must(t, export.Stop())
+	if said := string(child.LogTail(o.exportLog(), 1000)); strings.Contains(said, "Trying again") {
 		t.Errorf("the export says %s", said)
 	}
 	o.wantWhole("tally", o.admin)

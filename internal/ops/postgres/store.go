@@ -14,16 +14,22 @@ import (
 	"tally/machine"
 )
 
-// store commits a stretch, but only after turn says that the one before it is committed.
-func (db *database) store(ctx context.Context, conn *pgx.Conn, s stretch, turn <-chan struct{}) error {
+// store commits a stretch, but only once the one before it is committed.
+func (db *database) store(ctx context.Context, conn *pgx.Conn, s stretch, before, own turn) error {
+	if !wait.For(ctx, before.taken) {
+		return ctx.Err()
+	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		if err := own.take(ctx, tx); err != nil {
+			return err
+		}
 		for _, t := range s.tables() {
 			if err := t.copyTo(ctx, tx); err != nil {
 				return fmt.Errorf("write %s: %w", t.name, err)
 			}
 		}
-		if !wait.For(ctx, turn) {
-			return ctx.Err()
+		if err := before.await(ctx, tx); err != nil {
+			return err
 		}
 		moved, err := tx.Exec(ctx, `UPDATE export_position SET next_entry = $2, cluster = $3, log_time = coalesce($4, log_time) WHERE next_entry = $1`,
 			s.from, s.last().Next, db.source(), timeOrNull(s.newestTime()))
