@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -93,6 +95,27 @@ func TestALongListIsOfOneIndexWhileTheLedgerMoves(t *testing.T) {
 		if got != want {
 			t.Errorf("the count and the sum are %v, want %v", got, want)
 		}
+	}
+}
+
+func TestTotalsNameANodeOnWhoseWordAnEarlierPageRests(t *testing.T) {
+	b := startBank(t)
+	b.book(b.admin, ledger.Open{Account: 100, Count: proofpb.MaxListed, Owner: "alice"}, "")
+	fresh := logtest.Must(b.admin.Barrier(b.Context()))
+	// No voter can be dialled until the first page has been taken on the learner's word.
+	l, settings := new(liar).serve(t, b.Cluster, "learner"), b.ClientConfig("alice")
+	var words atomic.Int32
+	settings.Nodes, settings.Unconfirmed = []string{l.address}, func(string) { words.Add(1) }
+	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != l.address && words.Load() < 2 { // A long list reads its first page twice.
+			return nil, errors.New("no route")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	r := logtest.Must(client.NewReader(settings))
+	defer r.Close()
+	if got, err := r.Totals(b.Context(), client.AccountsQuery{}, fresh); err != nil || got.Verified.Unconfirmed != l.address {
+		t.Errorf("after %d pages on a node's word, the totals are of %+v: %v", words.Load(), got.Verified, err)
 	}
 }
 

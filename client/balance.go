@@ -137,7 +137,7 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 			err = unverified(errors.New("it gives an attestation in place of a state hash"))
 		}
 		// A node that is cut off gets no next state hash, but has an attestation of what it has shown since the last.
-		if err == nil && least == pastAllShown && !request.GetWait() && said.rows.Size() < said.response.GetVerified().GetIndex() {
+		if err == nil && least == pastAllShown && !n.branch && !request.GetWait() && said.rows.Size() < said.response.GetVerified().GetIndex() {
 			said, err = r.balanceAt(ctx, n, &tallyv1.GetBalanceRequest{Account: &account, Attest: true, ProvedIndex: fresh.MinIndex}, fresh)
 		}
 		if err != nil {
@@ -155,7 +155,7 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 func (r *Reader) balanceAt(ctx context.Context, n *node, request *tallyv1.GetBalanceRequest, fresh Freshness) (a balanceAnswer, _ error) {
 	request.Freshness, request.Prove = demand{Freshness: fresh}.atOnce(), true
 	response, err := n.ledger.GetBalance(ctx, request)
-	if err == nil && response.GetState() == nil && request.GetProvedIndex() == 0 && !n.isBranch() { // It has just started, and has not waited.
+	if err == nil && response.GetState() == nil && request.GetProvedIndex() == 0 && !n.branch { // It has just started, and has not waited.
 		request.ProvedIndex = 1
 		response, err = n.ledger.GetBalance(ctx, request)
 	}
@@ -179,7 +179,7 @@ func (r *Reader) noRows() error {
 
 // checkAccount checks an answer's certificate and basis, and the account under them.
 func (r *Reader) checkAccount(ctx context.Context, n *node, account uint64, response provedAccountAnswer, fresh Freshness) (a balanceAnswer, err error) {
-	if n.isBranch() {
+	if n.branch {
 		return vouchedAccount(ctx, n, account, response, fresh)
 	}
 	if a.certificate, a.Verified, err = r.certify(ctx, n, response, fresh); err != nil {

@@ -80,10 +80,12 @@ func (r *Reader) lookBehind(n *node) {
 		if err != nil {
 			continue
 		}
-		if !b.shunned[conn.Peer.Name] && r.meet(n, conn.Peer) == nil {
-			n.frames.Use(conn)
-			b.current.Store(&backend{conn.Peer.Name, time.Now()})
-			return
+		if !b.shunned[conn.Peer.Name] {
+			if met, err := r.meet(n.target, conn); err == nil {
+				n.frames.Use(met)
+				b.current.Store(&backend{conn.Peer.Name, time.Now()})
+				return
+			}
 		}
 		_ = conn.Close()
 	}

@@ -57,7 +57,7 @@ func (r *Reader) passBarrier(ctx context.Context, n *node, fresh Freshness) (Fre
 	if err != nil {
 		return Freshness{}, err
 	}
-	if n.isBranch() { // It has passed one of its own.
+	if n.branch { // It has passed one of its own.
 		reached, err := stated(response.GetVerified(), Freshness{})
 		return Freshness{MinIndex: max(fresh.MinIndex, reached.Index)}, err
 	}

@@ -4,53 +4,65 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/pki"
+	"tally/internal/net/transport"
 )
 
-// A branch has checked all that it holds, and keeps no proofs. A reader takes its word, since the transport
-// accepts only a branch with a client's credential of the reader's own owner, whose holder could spend the money anyway.
+// A branch has checked all that it holds, and keeps no proofs, so a reader takes its word. That word counts only at an address
+// in Config.Branches, and only from a key of the reader's own owner that is valid now. The transport checks the owner, and meet the rest.
 
-// What answers at an address.
-const (
-	notDialled = iota
-	aNode
-	aBranch
-)
-
-// meet notes who has answered at a node's address. A node keeps one kind for good, so that no answer of a learner is taken for a branch's.
-func (r *Reader) meet(n *node, peer pki.Identity) error {
-	kind := int32(aBranch)
-	if peer.Roles.Has(pki.Node) {
-		kind = aNode
-	} else if r.noBranches {
-		return errors.New("a branch answers there")
+// meet refuses a branch at a node's address, and a node at a branch's. It closes a branch's connection once its key has ended.
+func (r *Reader) meet(at target, conn *transport.Conn) (net.Conn, error) {
+	switch isNode := conn.Peer.Roles.Has(pki.Node); {
+	case isNode && at.branch:
+		return nil, fmt.Errorf("%s answers there, which is a node and no branch", conn.Peer)
+	case isNode:
+		return conn, nil
+	case !at.branch:
+		return nil, fmt.Errorf("%s answers there, which is no node; if that is your branch, give its address as a branch's", conn.Peer)
 	}
-	if n.kind.CompareAndSwap(notDialled, kind) || n.kind.Load() == kind {
-		return nil
+	ctx, end := context.WithCancel(r.life)
+	watched := watchedConn{conn, end}
+	if err := r.keeper.WhileCurrent(ctx, pki.CertificateFrom(conn.Caller()), func() { _ = conn.Close() }); err != nil {
+		end()
+		return nil, err
 	}
-	r.nodes.CompareAndDelete(n.target, n)
-	return errors.New("a branch and a node have answered there in turn")
+	return watched, nil
 }
 
-func (n *node) isBranch() bool { return n.kind.Load() == aBranch }
+// watchedConn is a connection whose key is checked until it is closed.
+type watchedConn struct {
+	net.Conn
+	end context.CancelFunc
+}
+
+func (c watchedConn) Close() error {
+	c.end()
+	return c.Conn.Close()
+}
 
 type keepsProofsKey struct{}
 
 // keepingProofs marks the reads whose proofs the caller gets, which no branch can answer.
 func (r *Reader) keepingProofs(ctx context.Context) context.Context {
+	return context.WithValue(ctx, keepsProofsKey{}, r.branchKeepsNoProofs())
+}
+
+func (r *Reader) branchKeepsNoProofs() error {
 	refusal := ErrPruned // which has the read go on to the voters
-	if r.alone && len(r.listed) == 1 {
+	if r.alone {
 		refusal = ErrInvalid
 	}
-	return context.WithValue(ctx, keepsProofsKey{}, refusal)
+	return fmt.Errorf("%w: it is a branch, which keeps no proofs; ask a learner", refusal)
 }
 
 // vouched is the prefix that a branch's answer is of.
 func vouched(ctx context.Context, n *node, m *tallyv1.Verified, fresh Freshness) (Verified, error) {
 	if refusal, keeps := ctx.Value(keepsProofsKey{}).(error); keeps {
-		return Verified{}, fmt.Errorf("%w: it is a branch, which keeps no proofs; ask a learner", refusal)
+		return Verified{}, refusal
 	}
 	v, err := stated(m, fresh)
 	v.Branch = n.address

@@ -31,7 +31,10 @@ type Config struct {
 	// If one of them is a voter that has left, the present voters are added.
 	// A Client also asks them for the membership when it can reach no voter that it knows.
 	Nodes []string
-	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse. Voters still confirm what no proof covers.
+	// Branches are the addresses of the owner's own branches, which are asked before Nodes. A branch sends no proofs, so the reader takes
+	// the word of whoever holds a valid key of that owner there, and [Verified] names it. At no other address is a branch believed.
+	Branches []string
+	// Alone keeps reads from turning to the voters when Nodes lack old entries or refuse, and keeps them to Branches if there are any. Voters still confirm what no proof covers.
 	// It gains answers that are those nodes' own; no gain in speed was measured. It is off because a read then fails where a voter could have
 	// served it. Turn it on, with Unproved, to check those nodes. See journal/bugs/reports-4.md.
 	Alone bool
@@ -44,9 +47,6 @@ type Config struct {
 	// It gains answers while no two voters are in reach, each after up to 5 s; how often that helps was not measured. It is off for the same
 	// reason as Unproved. See journal/bugs/readers-2.md.
 	Unconfirmed func(word string)
-	// NoBranches refuses a branch among Nodes, whose word a reader of the same owner otherwise takes. It gains answers that always
-	// carry their proofs. It is off because only that owner can run such a branch. Turn it on to keep proofs. See journal/branches.md.
-	NoBranches bool
 	// Dial opens every connection. Nil means plain TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// MaxPending is the most commands that may wait for a receipt. Zero means 65,536.
@@ -61,6 +61,20 @@ type Config struct {
 	// Patience is how long [Reader.Tail] and [Reader.Movements] go on while no node answers. Zero means ten seconds.
 	// If it is over a minute, they also wait that long for a log that stands still.
 	Patience time.Duration
+}
+
+// targets lists where reads go first.
+func (c Config) targets() (listed []target) {
+	for _, address := range c.Branches {
+		listed = append(listed, target{address: address, branch: true})
+	}
+	if c.Alone && len(listed) > 0 {
+		return listed
+	}
+	for _, address := range c.Nodes {
+		listed = append(listed, target{address: address})
+	}
+	return listed
 }
 
 func (c Config) transport() (*transport.Transport, *enrol.Keeper, error) {

@@ -111,7 +111,7 @@ func unverified(err error) error {
 
 // orOlder explains a node's error for a call that this release has added.
 func (n *node) orOlder(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented && !n.isBranch() {
+	if connect.CodeOf(err) == connect.CodeUnimplemented && !n.branch {
 		return errOlderNode
 	}
 	return err

@@ -36,6 +36,7 @@ func (r *Reader) Movements(ctx context.Context, accounts []uint64, from uint64) 
 func (r *Reader) ResumeMovements(ctx context.Context, accounts []uint64, from uint64, readIn verify.ClusterID) iter.Seq2[Posting, error] {
 	accounts = slices.Compact(slices.Sorted(slices.Values(accounts)))
 	return func(yield func(Posting, error) bool) {
+		ctx := r.keepingProofs(ctx)
 		err := r.checkCursor(from, readIn)
 		if err == nil {
 			err = r.checkReached(ctx, from)

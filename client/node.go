@@ -21,7 +21,10 @@ import (
 )
 
 // target is where a read goes. With no identity, any node of the cluster may answer there.
-type target struct{ address, identity string }
+type target struct {
+	address, identity string
+	branch            bool // the caller has said that its owner's branch answers there
+}
 
 // node is the API of one target.
 type node struct {
@@ -31,7 +34,6 @@ type node struct {
 	frames   *framedrpc.Transport               // carries log and ledger
 	streams  tallyv1connect.LogServiceClient    // over HTTP/2, for its flow control; it checks no identity
 	follows  tallyv1connect.LedgerServiceClient // likewise
-	kind     atomic.Int32                       // of what answers over frames
 	backends backends
 	last     atomic.Pointer[parsedNote]
 }
@@ -63,11 +65,12 @@ func (r *Reader) node(at target) *node {
 		if err != nil {
 			return nil, err
 		}
-		if err := r.meet(made, conn.(*transport.Conn).Peer); err != nil {
+		met, err := r.meet(at, conn)
+		if err != nil {
 			return nil, errors.Join(err, conn.Close())
 		}
-		made.backends.current.Store(&backend{name: conn.(*transport.Conn).Peer.Name})
-		return conn, nil
+		made.backends.current.Store(&backend{name: conn.Peer.Name})
+		return met, nil
 	})
 	unary := connect.NewClient(made.frames)
 	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: r.streams}, "https://"+at.address,
@@ -82,7 +85,7 @@ func (r *Reader) node(at target) *node {
 }
 
 // dial refuses a stranger at a voter's address. That may be the seat's new holder, which can prove so.
-func (r *Reader) dial(ctx context.Context, at target, protocol string) (net.Conn, error) {
+func (r *Reader) dial(ctx context.Context, at target, protocol string) (*transport.Conn, error) {
 	conn, err := r.transport.Dial(ctx, at.address, protocol)
 	if err != nil {
 		return nil, err
@@ -100,7 +103,7 @@ func (r *Reader) dial(ctx context.Context, at target, protocol string) (net.Conn
 func (r *Reader) voters() []target {
 	var voters []target
 	for _, seat := range r.trust.History().Membership().Seats {
-		voters = append(voters, target{seat.Address, seat.Identity})
+		voters = append(voters, target{address: seat.Address, identity: seat.Identity})
 	}
 	return voters
 }
@@ -111,7 +114,7 @@ type lineUp struct {
 	targets []target
 }
 
-// candidates are the nodes listed, or else the voters. A list that names a voter who has left gets the present ones too.
+// candidates are the branches, and then the nodes listed or else the voters. A list that names a voter who has left gets the present ones too.
 func (r *Reader) candidates() []target {
 	history := r.trust.History()
 	if known := r.lineUp.Load(); known != nil && known.history == history {
@@ -122,7 +125,8 @@ func (r *Reader) candidates() []target {
 		return hasAddress(r.listed, seat.Address) && !hasAddress(voters, seat.Address)
 	}
 	outdated := slices.ContainsFunc(history.Eras(), func(era verify.Era) bool { return slices.ContainsFunc(era.Membership.Seats[:], left) })
-	if len(targets) == 0 || outdated && !r.alone {
+	onlyBranches := !slices.ContainsFunc(targets, func(t target) bool { return !t.branch })
+	if len(targets) == 0 || (outdated || onlyBranches) && !r.alone {
 		targets = slices.Concat(targets, without(voters, targets))
 	}
 	r.lineUp.Store(&lineUp{history, targets})

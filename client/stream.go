@@ -17,7 +17,7 @@ type stream = protoframe.Messages[*tallyv1.SubmitStreamRequest, tallyv1.SubmitSt
 // openStream connects to the holder of a seat. The connection ends with ctx.
 func (c *Client) openStream(ctx context.Context, n *conn) error {
 	// Results are taken on a voter's word, so no other node will do.
-	conn, err := c.dial(ctx, target{n.seat.Address, n.seat.Identity}, transport.Submit)
+	conn, err := c.dial(ctx, target{address: n.seat.Address, identity: n.seat.Identity}, transport.Submit)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,12 @@ func (s *streaming) run(ctx context.Context, follow func(context.Context, *node)
 			place, failed, stood = (place+skipped)%len(targets), failed+skipped, stood+skipped
 		}
 		n := s.node(targets[place])
-		err := follow(ctx, n)
+		var err error
+		if n.branch {
+			err = s.branchKeepsNoProofs()
+		} else {
+			err = follow(ctx, n)
+		}
 		if s.stopped {
 			break
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/big"
@@ -31,7 +32,9 @@ func (r *Reader) Totals(ctx context.Context, query AccountsQuery, fresh Freshnes
 		if err != nil {
 			return TrialBalance{}, err
 		}
+		doubted := cmp.Or(b.Verified.Unconfirmed, page.Verified.Unconfirmed) // The sums rest on every page.
 		b.Verified = page.Verified
+		b.Verified.Unconfirmed = doubted
 		for _, a := range page.Accounts {
 			t := totals[a.Asset]
 			if t == nil {

@@ -54,7 +54,20 @@ Links come before their entries, so a follower holds only small things that it c
 ## What a reader believes
 
 A branch cannot prove a balance at its newest index. It could pass every read on to a learner, but then it is useless when cut off.
-So a reader takes its word, if its certificate is a client's of the reader's own owner: that holder could spend the money anyway. Whatever must keep a proof goes to a node.
+So a reader takes its word. Whatever must keep a proof goes to a node.
+
+At first any server with a key of the reader's own owner was taken for a branch, since "that holder could spend the money anyway". That was a wrong guess twice over:
+a viewer cannot spend, and nor can a key that a renewal has replaced. [Either could invent a balance](bugs/branches-word-1.md) at any address in `Config.Nodes`.
+
+| option | |
+|---|---|
+| Refuse viewers | A branch's host would need a key that can pay, and a replaced key would still be believed. |
+| Mark every replaced key among the revocations, as for nodes | Any client could fill the facts by renewing. |
+| Take a key that no row is known to end | A new process knows no row, so every command of the CLI would believe a replaced key. |
+| **The user names the address, and a node proves the key's row** | Chosen. An address has one kind for good, which also removed the state that told a branch from a node. |
+
+All nodes are asked for the row, since a proof does not show that it is the newest, and the branch's own address never is. The reader's own key needs no proof, so tellers
+that share the branch's credential can start while the office is cut off. Both sides ask again every 30 s. A notary's 5 s would cost the voters 400 handshakes a second for 1,000 branches (counted).
 
 ## The store
 

@@ -27,7 +27,7 @@ import (
 const (
 	writers = pki.Client
 	all     = pki.Reader | pki.Voter | pki.Learner
-	owners  = all | pki.Client
+	owners  = all | pki.Client | pki.Viewer
 	heads   = owners | pki.Admin
 )
 
@@ -101,7 +101,7 @@ func issue(t *testing.T, c *testcluster.Cluster, name string, role pki.Roles) *p
 func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
-	for _, role := range []pki.Roles{pki.Voter, pki.Learner, pki.Client, pki.Reader, pki.Admin, pki.Monitor} {
+	for _, role := range []pki.Roles{pki.Voter, pki.Learner, pki.Client, pki.Viewer, pki.Reader, pki.Admin, pki.Monitor} {
 		name := "only-" + role.String()
 		dialer := transport.New(transport.Config{Credentials: issue(t, c, name, role), Cluster: c.Genesis.ID().String()})
 		web := dialer.HTTPClient()

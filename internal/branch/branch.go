@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.books.Close()) }()
-	b.Cluster.NoBranches, b.Cluster.Unproved, b.Cluster.Unconfirmed = true, false, nil
+	b.Cluster.Branches, b.Cluster.Unproved, b.Cluster.Unconfirmed = nil, false, nil
 	if b.reader, err = client.NewReader(b.Cluster); err != nil {
 		return err
 	}
@@ -77,6 +77,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	if !config.TrustDisk {
 		b.floor.Store(math.MaxUint64)
 	}
+	review := b.judgeCallers(ctx)
+	tasks.Go(func() error { review(); return nil })
 	tasks.Go(func() error { return b.getReady(ctx) })
 	tasks.Go(func() error { return b.keep(ctx) })
 	tasks.Go(func() error { return b.serve(ctx) })

@@ -152,7 +152,7 @@ func TestABranchAnswersAsTheVotersDoAndGoesOnWithoutThem(t *testing.T) {
 	if after, err := b.shown(b.teller, 10, client.Freshness{}); after != before {
 		t.Errorf("cut off, it shows %s: %v", after, err)
 	}
-	at := []string{"--stale", "--node", b.branch.Address, "--connection", b.UserDir("alice")}
+	at := []string{"--stale", "--branch", b.branch.Address, "--connection", b.UserDir("alice")}
 	for want, read := range map[string][]string{"Proved to your branch": {"balance", "10"}, "own legs": {"history", "10"}, "welcome": {"statement", "10"}} {
 		if out := b.MustRun(append(read, at...)...); !strings.Contains(out, want) {
 			t.Errorf("%v printed %s", read, out)
@@ -165,6 +165,16 @@ func TestABranchAnswersAsTheVotersDoAndGoesOnWithoutThem(t *testing.T) {
 	}
 }
 
+func TestAProvedBalanceAfterAReceiptWorksAtABranch(t *testing.T) {
+	b := startBank(t, testcluster.Options{})
+	b.branch.Start()
+	paid := b.pay(1)
+	b.awaitSame(10)
+	if got, err := b.teller.ProvedBalance(b.Context(), 10, client.Freshness{MinIndex: paid + 1}); err != nil || got.Balance != 999 {
+		t.Errorf("got %d, %v", got.Balance, err)
+	}
+}
+
 func TestABranchSaysWhatItCannotAnswer(t *testing.T) {
 	b := startBank(t, testcluster.Options{})
 	b.branch.Start("--no-memos")
@@ -172,7 +182,7 @@ func TestABranchSaysWhatItCannotAnswer(t *testing.T) {
 		_, err := b.shown(b.teller, 10, barrier)
 		return err
 	})
-	at := []string{"--stale", "--node", b.branch.Address, "--connection", b.UserDir("alice")}
+	at := []string{"--stale", "--branch", b.branch.Address, "--connection", b.UserDir("alice")}
 	if out := b.MustRun(append([]string{"statement", "10"}, at...)...); !strings.Contains(out, "7 bytes, not at this branch") {
 		t.Errorf("without memos, the statement is %s", out)
 	}
@@ -183,10 +193,23 @@ func TestABranchSaysWhatItCannotAnswer(t *testing.T) {
 	}
 	b.MustFail(1, append([]string{"statement", "10", "--json"}, at...), "keeps no proofs")
 	b.MustFail(3, append([]string{"find", "mandate", "10", "bob"}, at...), "ask a learner")
-	b.MustFail(3, []string{"balance", "2000", "--stale", "--node", b.branch.Address, "--connection", b.UserDir("bob")}, "or a branch of bob")
+	b.MustFail(3, []string{"balance", "2000", "--stale", "--branch", b.branch.Address, "--connection", b.UserDir("bob")}, "or a branch of bob")
 
 	// What takes a proof, a reader that lists the branch gets elsewhere.
-	roaming, file := b.Client("alice", b.branch), new(bytes.Buffer)
+	settings := b.ClientConfig("alice")
+	settings.Branches = []string{b.branch.Address}
+	roaming, file := logtest.Must(client.NewReader(settings)), new(bytes.Buffer)
+	defer roaming.Close()
+	for _, err := range b.teller.Movements(b.Context(), []uint64{10}, 0) {
+		if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "keeps no proofs") {
+			t.Errorf("the movements at a branch alone: %v", err)
+		}
+		break
+	}
+	for _, err := range roaming.Movements(b.Context(), []uint64{10}, 0) {
+		testkit.Must(t, err)
+		break
+	}
 	if _, err := roaming.Balance(b.Context(), 5, client.Freshness{}); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("an account that is not open: %v", err)
 	}
@@ -379,7 +402,7 @@ func TestAnEnrolledOwnerReadsFromItsBranchWhileThatIsCutOff(t *testing.T) {
 	for _, n := range b.Voters {
 		n.Kill()
 	}
-	if out := b.MustRun("balance", "5", "--stale", "--node", office.Address, "--connection", carol); !strings.Contains(out, "77") {
+	if out := b.MustRun("balance", "5", "--stale", "--branch", office.Address, "--connection", carol); !strings.Contains(out, "77") {
 		t.Errorf("it printed %s", out)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
 	"tally/internal/branch/books"
+	"tally/internal/net/enrol"
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/pki"
 	"tally/internal/net/transport"
@@ -23,6 +24,13 @@ import (
 
 // descriptors is the usual limit of a process. An office has far fewer readers.
 const descriptors = 1024
+
+// judgeCallers has the branch refuse the keys that the voters refuse. There may be thousands of branches, so each asks as seldom as for revocations.
+func (b *branch) judgeCallers(ctx context.Context) (review func()) {
+	c := b.Cluster
+	keeper := &enrol.Keeper{Credentials: c.Credentials, Genesis: c.Trust.History().Genesis(), Dial: c.Dial, Seeds: c.Nodes, RowsLast: enrol.RefreshEvery}
+	return keeper.JudgeCallers(ctx)
+}
 
 // serve answers on the branch's port as a node does, but only to its own owner.
 func (b *branch) serve(ctx context.Context) error {

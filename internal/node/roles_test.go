@@ -19,8 +19,8 @@ import (
 const (
 	nodes    = pki.Voter | pki.Learner
 	watchers = pki.Admin | pki.Reader | pki.Monitor
-	everyone = nodes | watchers | pki.Client
-	readers  = nodes | pki.Reader | pki.Client // a client is let in, and then sees only its own
+	everyone = nodes | watchers | pki.OfOwner
+	readers  = nodes | pki.Reader | pki.OfOwner // a client or viewer is let in, and then sees only its own
 )
 
 // allowed is the table in docs/security.md. A call that is missing here fails the test.
@@ -82,7 +82,7 @@ func denied(t *testing.T, client *http.Client, url string, method protoreflect.M
 func TestEachRoleIsRefusedAllThatItMayNotDo(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Learners: 1})
-	for role := pki.Voter; role <= pki.Notary; role <<= 1 {
+	for role := pki.Voter; role != 0; role <<= 1 {
 		client := partyWith(t, c, role).Transport(nil).HTTPClient()
 		for _, n := range []*testcluster.Node{c.Voters[0], c.Learners[0]} {
 			check := func(path string, method protoreflect.MethodDescriptor, roles pki.Roles) {

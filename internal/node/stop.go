@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/health"
+	"tally/internal/base/wait"
 )
 
 // leaveTime is enough for a few round trips between continents.
@@ -23,6 +24,10 @@ func (n *node) afterLeaving(asked context.Context) (context.Context, context.Can
 	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
 	context.AfterFunc(asked, func() {
 		n.stopping.Store(true)
+		if delay := time.Duration(n.Settings.StopDelay); delay > 0 && ctx.Err() == nil {
+			n.Logger.Info("told to stop; serving on until a balancer has noticed", "stop_delay", delay.String())
+			wait.Sleep(ctx, delay)
+		}
 		n.streams.end(health.ErrStopping)
 		n.transport.Drain(ctx)
 		if n.voter != nil {

@@ -1,6 +1,7 @@
 package enrol
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"sync"
@@ -61,14 +62,17 @@ func (k *Keeper) AskForRow(certificate *x509.Certificate, first ...string) {
 
 // fetchRow asks the nodes for the row of a certificate's name, until that settles its standing.
 func (k *Keeper) fetchRow(ctx context.Context, certificate *x509.Certificate, settled func(Standing) bool, first ...string) error {
-	request := Request{Listing: &Listing{Name: certificate.Subject.CommonName, Fingerprint: pki.Fingerprint(certificate), Certificate: certificate.Raw}}
 	_, err := firstOf(ctx, k.addresses(first...), func(ctx context.Context, address string) (none struct{}, err error) {
-		if err = k.learnFrom(ctx, address, request); err == nil && !settled(k.standing(certificate)) {
+		if err = k.learnFrom(ctx, address, requestForRow(certificate)); err == nil && !settled(k.standing(certificate)) {
 			err = pki.Unlisted(certificate)
 		}
 		return none, err
 	})
 	return err
+}
+
+func requestForRow(certificate *x509.Certificate) Request {
+	return Request{Listing: &Listing{Name: certificate.Subject.CommonName, Fingerprint: pki.Fingerprint(certificate), Certificate: certificate.Raw}}
 }
 
 // standing is a certificate's to a holder that has no log.
@@ -127,7 +131,7 @@ func (k *Keeper) JudgeCallers(ctx context.Context) (review func()) {
 		return k.Confirm(certificate) == nil
 	})
 	return func() {
-		for wait.Sleep(ctx, rowsLast) {
+		for wait.Sleep(ctx, cmp.Or(k.RowsLast, rowsLast)) {
 			asked.Clear()
 			pki.Doubt(k.Credentials)
 		}

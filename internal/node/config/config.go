@@ -111,6 +111,7 @@ type Connection struct {
 	Access
 	Voters   []string `json:"voters,omitempty"`   // voters to try besides those in the genesis
 	Learners []string `json:"learners,omitempty"` // where reads go
+	Branches []string `json:"branches,omitempty"` // the owner's own, which are asked first, and whose word is taken
 }
 
 // ReadNode reads a node's settings from a file, or from node.json in a folder.
@@ -130,7 +131,7 @@ func ReadConnection(path string) (Connection, error) {
 	if _, err := read(fileAt(path, ConnectionFile), &c, &c.Access, Version); err != nil {
 		return c, err
 	}
-	if err := errors.Join(checkAddresses("voters", c.Voters...), checkAddresses("learners", c.Learners...)); err != nil {
+	if err := errors.Join(checkAddresses("voters", c.Voters...), checkAddresses("learners", c.Learners...), checkAddresses("branches", c.Branches...)); err != nil {
 		return c, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil

@@ -28,7 +28,7 @@ func (a *app) branchCommand() *cobra.Command {
 credential's owner. It proves each, and that none is missing. It answers tally balance, history and statement for that owner alone,
 also while it is cut off.`,
 		Example: `  tally branch --connection bank/users/alice --data alice-branch
-  tally balance 100 --node 127.0.0.1:7500 --stale --connection bank/users/alice`,
+  tally balance 100 --branch 127.0.0.1:7500 --stale --connection bank/users/alice`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if settings.Data == "" {

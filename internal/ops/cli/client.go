@@ -14,7 +14,7 @@ import (
 	"tally/verify"
 )
 
-// clientConfig reads from node if it is given, and otherwise from the learners and then the voters.
+// clientConfig reads from node if it is given, and otherwise from the branches, the learners and then the voters.
 func (a *app) clientConfig(node string) (client.Config, error) {
 	c, err := a.connection()
 	if err != nil {
@@ -30,14 +30,15 @@ func (a *app) clientConfigOf(c connection, node string) (client.Config, error) {
 			nodes = append(nodes, seat.Address)
 		}
 	}
+	branches := c.Settings.Branches
 	if node != "" {
 		if err := config.CheckAddress(node); err != nil {
 			return client.Config{}, usageError("--node: %v", err)
 		}
-		nodes = []string{node}
+		nodes, branches = []string{node}, nil
 	}
 	trust, err := client.NewTrust(c.Genesis)
-	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Alone: node != "", Dial: c.Dial, Patience: a.timeout}, err
+	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Branches: branches, Alone: node != "", Dial: c.Dial, Patience: a.timeout}, err
 }
 
 // withClient runs use with a client, and gives its error the exit code that fits.
@@ -67,7 +68,12 @@ func (a *app) withReaderFor(f *readFlags, use func(*client.Reader) error) error 
 	if err != nil {
 		return err
 	}
-	settings.Unproved = f.unproved
+	if settings.Unproved = f.unproved; f.branch != "" {
+		if err := config.CheckAddress(f.branch); err != nil {
+			return usageError("--branch: %v", err)
+		}
+		settings.Branches, settings.Alone = []string{f.branch}, true
+	}
 	r, err := client.NewReader(settings)
 	if err != nil {
 		return err
@@ -100,6 +106,7 @@ func clientExit(err error) error {
 // readFlags say where a read goes and how new it must be.
 type readFlags struct {
 	node     string
+	branch   string
 	stale    bool
 	unproved bool
 	limit    client.Freshness
@@ -118,6 +125,8 @@ func (f *readFlags) addUnproved(command *cobra.Command) {
 func (f *readFlags) add(command *cobra.Command) *cobra.Command {
 	f.addNode(command)
 	flags := command.Flags()
+	flags.StringVar(&f.branch, "branch", "", "ask only your own branch at this `host:port`, and take its word")
+	command.MarkFlagsMutuallyExclusive("node", "branch")
 	// This saves a barrier, about 25 ms (journal/proved-statements.md), and needs no quorum. It is off because the
 	// answer may miss saved commands. Turn it on while no two voters are up, or where an old answer does no harm.
 	flags.BoolVar(&f.stale, "stale", false, "take what the node can prove now, without the barrier that makes a read see every saved command")

@@ -143,7 +143,6 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 		if err != nil {
 			return cutShort(err, resumeFlags(genesis, from, readIn))
 		}
-		from, readIn = posting.Index+1, r.Trust().History().Cluster()
 		// An entry's lines go out in one write, so that a reader that resumes after the last index misses none.
 		var lines bytes.Buffer
 		for _, account := range slices.Sorted(maps.Keys(posting.Movements)) {
@@ -158,7 +157,7 @@ func (a *app) follow(ctx context.Context, r *client.Reader, accounts []uint64, f
 			}
 		}
 		if written, err := lines.WriteTo(a.stdout); err != nil {
-			advice := "carry on with " + resumeFlags(genesis, posting.Index, readIn)
+			advice := "carry on with " + resumeFlags(genesis, posting.Index, r.Trust().History().Cluster())
 			if written > 0 && !takeBack(a.stdout, written) {
 				advice = "drop what was written of it, and " + advice
 			}

@@ -16,11 +16,11 @@ func (c *Cluster) AddBranch(name, userDir string) *Node {
 	return n
 }
 
-// ReaderAt returns a reader that asks only one node or branch, and is closed when the test ends.
+// ReaderAt returns a reader that asks only one branch, and is closed when the test ends.
 func (c *Cluster) ReaderAt(user string, n *Node) *client.Reader {
 	c.t.Helper()
-	settings := c.ClientConfig(user, n)
-	settings.Alone = true
+	settings := c.ClientConfig(user)
+	settings.Branches, settings.Alone = []string{n.Address}, true
 	r, err := client.NewReader(settings)
 	c.must(err)
 	c.t.Cleanup(r.Close)

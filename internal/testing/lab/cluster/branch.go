@@ -53,5 +53,5 @@ func (n *Node) KillBranch() { n.service.Hold(syscall.SIGKILL) }
 // BranchReader sets up a reader beside a branch, with the credential of its owner.
 func (c *Cluster) BranchReader(owner int) client.Config {
 	n := c.Branches[owner]
-	return client.Config{Credentials: n.owner.Credentials, Nodes: []string{n.Address}, Alone: true, Dial: network.Beside(n.Host)}
+	return client.Config{Credentials: n.owner.Credentials, Branches: []string{n.Address}, Alone: true, Dial: network.Beside(n.Host)}
 }
