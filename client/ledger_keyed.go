@@ -14,6 +14,10 @@ import (
 
 // AskLedger puts one of the ledger's queries whose answer has a fixed size. As with [Reader.Query], two voters must agree.
 func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, fresh Freshness) (none A, _ Verified, _ error) {
+	return askLedger(ctx, r, query, fresh, ledger.ParseAnswer[A])
+}
+
+func askLedger[A any](ctx context.Context, r *Reader, query []byte, fresh Freshness, parse func([]byte) (A, error)) (none A, _ Verified, _ error) {
 	if err := r.requireLedger(); err != nil {
 		return none, Verified{}, err
 	}
@@ -21,7 +25,7 @@ func AskLedger[A ledger.Answers](ctx context.Context, r *Reader, query []byte, f
 	if err != nil {
 		return none, raw.Verified, err
 	}
-	answer, err := ledger.ParseAnswer[A](raw.Data)
+	answer, err := parse(raw.Data)
 	return answer, raw.Verified, unverified(err)
 }
 

@@ -46,7 +46,8 @@ type Booking struct {
 // Book submits a command of the ledger under a new id, and waits until two voters agree on its outcome. A refusal is no error: see Outcome.Code.
 //
 // After [ErrUnknown], call [Client.BookAs] with the Booking's ID. A [ledger.Referenced] command is booked at most once under
-// any ids, and from version 5 of the ledger on its refusal also ends the tries with older ids.
+// any ids, and its refusal also ends every try that was made before. To try a refused reference again, set
+// [ledger.Referenced.After] to the refused Booking's Index. Book never does that for you.
 func (c *Client) Book(ctx context.Context, command ledger.Command, memo string) (Booking, error) {
 	return c.BookAs(ctx, NewID(), command, memo)
 }

@@ -73,11 +73,15 @@ func (b *book) govern(submitter string, number uint64) (account, Code) {
 
 func (b *book) setLimit(submitter string, l Limit) Code {
 	a, code := b.govern(submitter, l.Account)
-	if code == OK {
-		a.credit = l.Credit
-		b.postExtras(&a, 0)
+	switch {
+	case code != OK:
+		return code
+	case !a.holds(l.Asset):
+		return WrongAsset
 	}
-	return code
+	a.credit = l.Credit
+	b.postExtras(&a, 0)
+	return OK
 }
 
 func (b *book) freeze(submitter string, f Freeze) Code {

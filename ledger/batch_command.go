@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"tally/internal/base/wire"
@@ -60,7 +59,7 @@ type RunLine struct {
 // when it needs the room. The chain stays for good. A run that ends without a refusal closes its batch by itself.
 type CloseBatch struct{ Batch string }
 
-// LineName is what a batch knows a line by: its command and reference, without the payees that it expects and whatever
+// LineName is what a batch knows a line by: its command and reference, without the payees and assets that it expects and whatever
 // the order of its legs. Equal lines have one name, and are told apart only by how many of them are booked.
 func LineName(c Command) Digest {
 	plain, reference := Unwrap(c)
@@ -165,11 +164,6 @@ func (c BeginRun) check() error {
 }
 
 // check leaves the line's own command to be judged in its turn.
-func (l RunLine) check() error {
-	if l.Command == nil || isOuter(l.Command) {
-		return fmt.Errorf("a %T cannot be a line of a batch", l.Command)
-	}
-	return nil
-}
+func (l RunLine) check() error { return checkLine(l.Command) }
 
 func (c CloseBatch) check() error { return checkBatchName(c.Batch) }

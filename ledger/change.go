@@ -36,11 +36,11 @@ func (l Legs) Change(account uint64) (net int64, touched bool) {
 func (r Return) Change(account uint64) (int64, bool) { return r.transfer().Change(account) }
 
 func (r Return) transfer() Transfer {
-	return Transfer{From: r.Payment.To, To: r.Payment.From, Amount: r.Amount}
+	return Transfer{From: r.Payment.To, To: r.Payment.From, Amount: r.Amount, Asset: r.Asset}
 }
 
 func (h Hold) transfer() Transfer {
-	return Transfer{From: h.From, To: h.To, Amount: h.Amount, Payee: h.Payee}
+	return Transfer{From: h.From, To: h.To, Amount: h.Amount, Payee: h.Payee, Asset: h.Asset}
 }
 
 // Change implements Command.

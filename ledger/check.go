@@ -109,6 +109,9 @@ func (t Transfer) check() error {
 	if err := checkPositive("amount", t.Amount); err != nil {
 		return err
 	}
+	if err := checkAsset(t.Asset); err != nil {
+		return err
+	}
 	return checkOptionalName("payee", t.Payee)
 }
 
@@ -143,22 +146,26 @@ func (h HoldID) check() error {
 	return cmp.Or(checkReferenceText(h.Reference), checkOptionalName("placer", h.Placer))
 }
 
-func (p Post) check() error { return cmp.Or(p.Hold.check(), checkPositive("amount", p.Amount)) }
+func (p Post) check() error {
+	return cmp.Or(p.Hold.check(), checkPositive("amount", p.Amount), checkAsset(p.Asset))
+}
 func (v Void) check() error { return v.Hold.check() }
 
 func (m Mandate) check() error {
-	return cmp.Or(checkName("name", m.Name), checkNotNegative("limit", m.Limit))
+	return cmp.Or(checkName("name", m.Name), checkNotNegative("limit", m.Limit), checkAsset(m.Asset))
 }
 
 func (r Return) check() error {
 	p := r.Payment
-	return cmp.Or(checkName("submitter", p.Submitter), p.Reference.Check(), p.transfer().check(), checkPositive("amount", r.Amount))
+	return cmp.Or(checkName("submitter", p.Submitter), p.Reference.Check(), p.transfer().check(), checkPositive("amount", r.Amount), checkAsset(r.Asset))
 }
 
-func (l Limit) check() error { return checkNotNegative("credit", l.Credit) }
-func (Freeze) check() error  { return nil }
-func (Close) check() error   { return nil }
-func (Note) check() error    { return nil }
+func (l Limit) check() error {
+	return cmp.Or(checkNotNegative("credit", l.Credit), checkAsset(l.Asset))
+}
+func (Freeze) check() error { return nil }
+func (Close) check() error  { return nil }
+func (Note) check() error   { return nil }
 
 func (r Reserve) check() error {
 	if r.First > r.Last {
@@ -181,10 +188,20 @@ func (b BeginFile) check() error {
 	return nil
 }
 
+func checkLine(c Command) error {
+	if c == nil || isOuter(c) {
+		return fmt.Errorf("a %T cannot be a line of a file", c)
+	}
+	if r, _ := c.(Referenced); r.After != 0 {
+		return errors.New("a line of a file names no refusal: a run that begins after the refusal tries it again")
+	}
+	return nil
+}
+
 // check leaves the line's own command to be judged in its turn.
 func (l FileLine) check() error {
-	if l.Command == nil || isOuter(l.Command) {
-		return fmt.Errorf("a %T cannot be a line of a file", l.Command)
+	if err := checkLine(l.Command); err != nil {
+		return err
 	}
 	if l.After >= l.Number {
 		return fmt.Errorf("line %d cannot come after line %d", l.Number, l.After)

@@ -114,7 +114,7 @@ func TestOnlyAHoldFromBeforeVersion4AnswersToItsIndex(t *testing.T) {
 	b, hold := newBankOf(t, 3, nil), ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}
 	b.want(ledger.OK, "ann", ref("old", hold))
 	old := ledger.HoldID{Index: b.step.Index}
-	b.upgrade()
+	b.upgradeTo(5)
 	b.want(ledger.Invalid, "ann", hold)
 	b.want(ledger.OK, "ann", ref("new", hold))
 	b = b.restored()

@@ -23,6 +23,8 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		return Denied
 	case m.Limit > 0 && a.status == statusClosed:
 		return Closed
+	case !a.holds(m.Asset):
+		return WrongAsset
 	case m.Limit > 0 && !given && b.atBound(submitter, boundMandates):
 		return Full
 	}

@@ -28,7 +28,7 @@ func (b *book) open(submitter string, o Open) (result Result) {
 			return Result{Code: NoAccount}
 		}
 		mandate, code := b.authorize(submitter, &from)
-		code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, ""), b.checkDebit(&from, mandate, total))
+		code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, "", ""), b.checkDebit(&from, mandate, total))
 		if code != OK {
 			return Result{Code: code}
 		}
@@ -80,4 +80,5 @@ func (b *book) internTerms(t terms) slot {
 
 func (b *book) indexTerms(at slot, t terms) {
 	b.termsBySlot, b.termsSlots[t] = append(b.termsBySlot, &t), at
+	b.useAsset(t.asset)
 }

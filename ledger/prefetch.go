@@ -118,6 +118,9 @@ func legOf(command []byte) []byte {
 		r.Raw(dateSize)
 		op = r.U8()
 	}
+	if op == opInAssets {
+		op = r.U8()
+	}
 	if op != opTransfer && op != opHold {
 		return nil
 	}

@@ -197,6 +197,7 @@ func TestFloorsAndReturnsOutliveTheUpgradeAndTheRuns(t *testing.T) {
 	h.want(ledger.OK, "ann", bill)
 	h.want(ledger.OK, "bob", back(2))
 	h.upgrade()
+	h.want(ledger.OK, issuer, ledger.Spend{Owner: "ann", Last: true}) // With no text spent, only the floor stops a repeat.
 	h.bound(smallRuns)
 	h.flood("ann")
 	h.searched(ledger.TooOld, "ann", dated("0", yesterday, ledger.Note("")))

@@ -44,12 +44,12 @@ func countPayments(plain Command) int {
 	}
 }
 
-// PaymentsOf gives the payments by which a command without its reference is compared with others. They have no payees.
+// PaymentsOf gives the payments by which a command without its reference is compared with others. They have no payees or assets.
 // For a post, see [Post.Payment].
 func PaymentsOf(plain Command) []Transfer {
 	payments := slices.Clone(paymentsOf(plain, new([1]Transfer)))
 	for i := range payments {
-		payments[i].Payee = ""
+		payments[i] = payments[i].bare()
 	}
 	return payments
 }

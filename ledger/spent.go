@@ -9,7 +9,8 @@ import (
 )
 
 // From version 5 on a reference that is forgotten is spent: the start of its key stays for good, so that no other date books it again.
-// Room for that is taken when it is booked, under the bound dated. An operator that sets this to zero has none kept: see loseKeys.
+// Room for that is taken when it is booked, under the bound dated. An operator that sets this to zero has none kept,
+// and a reference's date is then part of it.
 const (
 	spentWidth   = 16
 	spentKeySize = 12
@@ -41,7 +42,7 @@ func (b *book) everDated() int { return b.datedBlocks() + int(b.spent.Len())/blo
 func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
 	switch {
 	case !caller.ReadsAll:
-		return nil, fmt.Errorf("%w: it takes the reader role", machine.ErrDenied)
+		return nil, errNeedsReader
 	case b.bounds[boundDated] == 0 || len(b.namesBySlot) == 0:
 		return nil, fmt.Errorf("%w: no bound counts any dated reference", machine.ErrNotFound)
 	}
@@ -52,33 +53,21 @@ func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
 	return fixed(room)
 }
 
-// loseKeys records that references which were booked up to an entry are forgotten, and not spent. Only its date then tells a new one from those.
-// So one with no date is refused, unless it is a line of a run: a sender must have looked in the histories up to that entry.
-func (b *book) loseKeys(n *name, entry uint64) {
-	b.writeLosses(n)[lossKeysAt] = 1
-	forgotten := max(b.forgotten(n), entry)
-	b.writePayer(n).setU64(payerForgottenAt, forgotten)
-}
-
-// beginSpending is part of the switch to version 5.
-func (b *book) beginSpending() {
-	for _, n := range b.namesBySlot {
-		if row(b.names.Read(n.at)).i64(nameFloorAt) != 0 {
-			b.loseKeys(n, b.step.Index)
-		}
-	}
-}
-
-// spendReference comes before a reference's row is erased.
-// PORT: also when it moves to a run, since runs are forgotten whole. So the bound dated, and not the runs, limits how many are booked.
+// spendReference comes before a reference's row is erased. A move to a run spends it too: runs are forgotten whole, and
+// a false search then books nothing twice. So the bound dated, and not the runs, limits how many are booked.
 func (b *book) spendReference(n *name, at slot) {
-	key := Digest(b.references.Read(at))
-	if b.version < 5 || key == (Digest{}) || b.version >= 6 && b.isSpent(key) { // A return brings its payment back from a run.
-		return
-	} else if b.bounds[boundDated] == 0 {
-		b.loseKeys(n, row(b.references.Read(at)).u64(referenceEntryAt))
-		return
+	r := row(b.references.Read(at))
+	switch key := Digest(r); {
+	case b.version < 5, key == Digest{}:
+	case b.version >= 6 && b.isSpent(key): // A return brings its payment back from a run.
+	case b.bounds[boundDated] != 0:
+		b.keepSpent(n, key)
+	case b.version == 5:
+		b.loseKeys(n, r.u64(referenceEntryAt))
 	}
+}
+
+func (b *book) keepSpent(n *name, key Digest) {
 	kept, r := b.spent.Append()
 	copy(r, key[:spentKeySize])
 	row(r).setSlot(spentOwnerAt, n.at)

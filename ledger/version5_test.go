@@ -167,7 +167,7 @@ func TestAReferenceThatWasForgottenWithoutItsHashIsNotBookedWithoutADate(t *test
 		b.want(ledger.OK, "ann", ref("R", pay(10, 20, 5)))
 		booked := b.step.Index
 		b.pass(ledger.Remembered + time.Hour)
-		b.upgrade()
+		b.upgradeTo(5)
 		b = b.restored()
 		b.want(ledger.TooOld, "ann", dated("R", time.Time{}, pay(10, 20, 5)))
 		b.want(ledger.TooOld, "ann", ledger.BeginRun{Batch: "may", Run: 1, Lines: 1, Compared: booked})

@@ -65,14 +65,14 @@ func (s *Server) checkHold(command []byte, readIn string) error {
 
 // Open implements LedgerService.
 func (s *Server) Open(ctx context.Context, m *tallyv1.OpenRequest) (*tallyv1.OpenResponse, error) {
-	open := &tallyv1.OpenCommand{Account: m.Account, Count: m.GetCount(), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Amount: m.Amount, From: m.From}
+	open := &tallyv1.OpenCommand{Account: m.Account, Count: m.GetCount(), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Amount: m.Amount, From: m.From, ToBeInvited: m.GetToBeInvited()}
 	done, err := s.Execute(ctx, &tallyv1.LedgerCommand{Id: m.GetId(), Memo: m.GetMemo(), Kind: &tallyv1.LedgerCommand_Open{Open: open}})
 	return &tallyv1.OpenResponse{Entry: done.GetEntry(), Certificate: done.GetCertificate(), Code: done.GetCode()}, err
 }
 
 // Transfer implements LedgerService.
 func (s *Server) Transfer(ctx context.Context, m *tallyv1.TransferRequest) (*tallyv1.TransferResponse, error) {
-	transfer := &tallyv1.TransferCommand{From: m.From, To: m.To, Amount: m.Amount}
+	transfer := &tallyv1.TransferCommand{From: m.From, To: m.To, Amount: m.Amount, Asset: m.GetAsset()}
 	done, err := s.Execute(ctx, &tallyv1.LedgerCommand{Id: m.GetId(), Memo: m.GetMemo(), Kind: &tallyv1.LedgerCommand_Transfer{Transfer: transfer}})
 	return &tallyv1.TransferResponse{Entry: done.GetEntry(), Certificate: done.GetCertificate(), Code: done.GetCode()}, err
 }

@@ -37,7 +37,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"GetCertificate": heads, "GetHandovers": heads, "ProveConsistency": heads,
 	"GetEntry": owners, "Lookup": owners, "ProveInclusion": owners, "ProveResult": owners,
 	"Query": owners, "GetBalance": owners, "GetHistory": owners, "Follow": owners, "ListAccounts": owners,
-	"SeekHistory": owners, "FindTime": owners, "FindReference": owners, "GetHold": owners, "GetMandate": owners,
+	"SeekHistory": owners, "FindTime": owners, "FindReference": owners, "GetHold": owners, "GetMandate": owners, "GetAsset": owners,
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ForgetLearner": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "PrepareSwap": pki.Admin, "Move": pki.Admin,

@@ -111,11 +111,19 @@ func Expired(batch verify.Run, logTime int64, claimed bool) bool {
 const (
 	encoding                          = 2
 	opReferenced, opRunLine, opReturn = 14, 18, 8
+	opRetry, opInAssets               = 23, 24
 )
 
 // Concerns is a quick test of whether a command's result may depend on any run, sealed or not.
 func Concerns(command []byte) bool {
-	return len(command) > 1 && command[0] == encoding && (command[1] == opReferenced || command[1] == opRunLine || command[1] == opReturn)
+	if len(command) < 2 || command[0] != encoding {
+		return false
+	}
+	op := command[1]
+	if op == opInAssets && len(command) > 2 {
+		op = command[2]
+	}
+	return op == opReferenced || op == opRunLine || op == opReturn || op == opRetry
 }
 
 // Claim is the command of a [verify.KindRun] entry: its seat has a run with this root on its disk.

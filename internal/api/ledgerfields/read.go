@@ -18,7 +18,9 @@ func Read(m *tallyv1.LedgerCommand) (ledger.Command, error) {
 	var r reader
 	c := r.kind(m)
 	if reference := m.GetReference(); reference != nil {
-		c = ledger.Referenced{Reference: ledger.Reference{Text: reference.GetText(), Date: r.date("date", reference.GetDate())}, Command: c}
+		c = ledger.Referenced{Reference: ledger.Reference{Text: reference.GetText(), Date: r.date("date", reference.GetDate())}, Command: c, After: m.GetAfter()}
+	} else if m.GetAfter() != 0 {
+		r.fail(errors.New(`"after" names the refusal of a reference, and needs "reference"`))
 	}
 	if r.err == nil {
 		r.err = ledger.Check(c)
@@ -75,17 +77,17 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		return r.legs(k.Legs.GetTransfers())
 	case *tallyv1.LedgerCommand_Hold:
 		h := k.Hold
-		return ledger.Hold{From: need(r, "from", h.From), To: need(r, "to", h.To), Amount: need(r, "amount", h.Amount), Payee: h.GetPayee(), Timeout: r.timeout(h.GetTimeout())}
+		return ledger.Hold{From: need(r, "from", h.From), To: need(r, "to", h.To), Amount: need(r, "amount", h.Amount), Payee: h.GetPayee(), Timeout: r.timeout(h.GetTimeout()), Asset: h.GetAsset()}
 	case *tallyv1.LedgerCommand_Post:
-		return ledger.Post{Hold: r.hold(k.Post.Hold, k.Post.GetHoldReference(), k.Post.GetPlacer()), Amount: need(r, "amount", k.Post.Amount)}
+		return ledger.Post{Hold: r.hold(k.Post.Hold, k.Post.GetHoldReference(), k.Post.GetPlacer()), Amount: need(r, "amount", k.Post.Amount), Asset: k.Post.GetAsset()}
 	case *tallyv1.LedgerCommand_Void:
 		return ledger.Void{Hold: r.hold(k.Void.Hold, k.Void.GetHoldReference(), k.Void.GetPlacer())}
 	case *tallyv1.LedgerCommand_Mandate:
-		return ledger.Mandate{Account: need(r, "account", k.Mandate.Account), Name: k.Mandate.GetName(), Limit: need(r, "limit", k.Mandate.Limit)}
+		return ledger.Mandate{Account: need(r, "account", k.Mandate.Account), Name: k.Mandate.GetName(), Limit: need(r, "limit", k.Mandate.Limit), Asset: k.Mandate.GetAsset()}
 	case *tallyv1.LedgerCommand_Return:
-		return ledger.Return{Payment: r.payment(k.Return), Amount: need(r, "amount", k.Return.Amount)}
+		return ledger.Return{Payment: r.payment(k.Return), Amount: need(r, "amount", k.Return.Amount), Asset: k.Return.GetAsset()}
 	case *tallyv1.LedgerCommand_Limit:
-		return ledger.Limit{Account: need(r, "account", k.Limit.Account), Credit: need(r, "credit", k.Limit.Credit)}
+		return ledger.Limit{Account: need(r, "account", k.Limit.Account), Credit: need(r, "credit", k.Limit.Credit), Asset: k.Limit.GetAsset()}
 	case *tallyv1.LedgerCommand_Freeze:
 		return ledger.Freeze{Account: need(r, "account", k.Freeze.Account), Frozen: true}
 	case *tallyv1.LedgerCommand_Unfreeze:
@@ -107,6 +109,10 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		}
 	case *tallyv1.LedgerCommand_CloseBatch:
 		return ledger.CloseBatch{Batch: k.CloseBatch.GetBatch()}
+	case *tallyv1.LedgerCommand_Define:
+		return ledger.Define{Asset: k.Define.GetAsset(), Decimals: uint8(min(need(r, "decimals", k.Define.Decimals), 255))}
+	case *tallyv1.LedgerCommand_Spend:
+		return ledger.Spend{Owner: k.Spend.GetOwner(), Texts: k.Spend.GetTexts(), Last: k.Spend.GetLast()}
 	case *tallyv1.LedgerCommand_Opaque:
 		return ledger.Note(k.Opaque)
 	case *tallyv1.LedgerCommand_Command:
@@ -119,7 +125,7 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 }
 
 func (r *reader) open(m *tallyv1.OpenCommand) ledger.Open {
-	o := ledger.Open{Account: need(r, "account", m.Account), Count: max(m.GetCount(), 1), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Asset: m.GetAsset()}
+	o := ledger.Open{Account: need(r, "account", m.Account), Count: max(m.GetCount(), 1), Owner: m.GetOwner(), Issuing: m.GetIssuing(), Asset: m.GetAsset(), ToBeInvited: m.GetToBeInvited()}
 	if m.GetAmount() != 0 || m.Amount == nil && m.From != nil {
 		o.Amount, o.From = need(r, "amount", m.Amount), need(r, "from", m.From)
 	}
@@ -127,7 +133,7 @@ func (r *reader) open(m *tallyv1.OpenCommand) ledger.Open {
 }
 
 func (r *reader) transfer(m *tallyv1.TransferCommand) ledger.Transfer {
-	return ledger.Transfer{From: need(r, "from", m.From), To: need(r, "to", m.To), Amount: need(r, "amount", m.Amount), Payee: m.GetPayee()}
+	return ledger.Transfer{From: need(r, "from", m.From), To: need(r, "to", m.To), Amount: need(r, "amount", m.Amount), Payee: m.GetPayee(), Asset: m.GetAsset()}
 }
 
 func (r *reader) legs(transfers []*tallyv1.TransferCommand) ledger.Legs {

@@ -38,9 +38,9 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 		m.Kind = &tallyv1.LedgerCommand_CloseBatch{CloseBatch: &tallyv1.CloseBatchCommand{Batch: text(c.Batch)}}
 	case ledger.Referenced:
 		m = Write(c.Command)
-		m.Reference = &tallyv1.Reference{Text: text(c.Reference.Text), Date: FormatDate(c.Reference.Date)}
+		m.Reference, m.After = &tallyv1.Reference{Text: text(c.Reference.Text), Date: FormatDate(c.Reference.Date)}, c.After
 	case ledger.Open:
-		open := &tallyv1.OpenCommand{Account: &c.Account, Count: c.Count, Owner: text(c.Owner), Issuing: c.Issuing, Asset: text(c.Asset)}
+		open := &tallyv1.OpenCommand{Account: &c.Account, Count: c.Count, Owner: text(c.Owner), Issuing: c.Issuing, Asset: text(c.Asset), ToBeInvited: c.ToBeInvited}
 		if c.Amount != 0 {
 			open.Amount, open.From = &c.Amount, &c.From
 		}
@@ -54,21 +54,21 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 		}
 		m.Kind = &tallyv1.LedgerCommand_Legs{Legs: legs}
 	case ledger.Hold:
-		m.Kind = &tallyv1.LedgerCommand_Hold{Hold: &tallyv1.HoldCommand{From: &c.From, To: &c.To, Amount: &c.Amount, Payee: text(c.Payee), Timeout: c.Timeout.String()}}
+		m.Kind = &tallyv1.LedgerCommand_Hold{Hold: &tallyv1.HoldCommand{From: &c.From, To: &c.To, Amount: &c.Amount, Payee: text(c.Payee), Timeout: c.Timeout.String(), Asset: text(c.Asset)}}
 	case ledger.Post:
-		m.Kind = &tallyv1.LedgerCommand_Post{Post: &tallyv1.PostCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Placer: text(c.Hold.Placer), Amount: &c.Amount}}
+		m.Kind = &tallyv1.LedgerCommand_Post{Post: &tallyv1.PostCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Placer: text(c.Hold.Placer), Amount: &c.Amount, Asset: text(c.Asset)}}
 	case ledger.Void:
 		m.Kind = &tallyv1.LedgerCommand_Void{Void: &tallyv1.VoidCommand{Hold: holdIndex(c.Hold), HoldReference: text(c.Hold.Reference), Placer: text(c.Hold.Placer)}}
 	case ledger.Mandate:
-		m.Kind = &tallyv1.LedgerCommand_Mandate{Mandate: &tallyv1.MandateCommand{Account: &c.Account, Name: text(c.Name), Limit: &c.Limit}}
+		m.Kind = &tallyv1.LedgerCommand_Mandate{Mandate: &tallyv1.MandateCommand{Account: &c.Account, Name: text(c.Name), Limit: &c.Limit, Asset: text(c.Asset)}}
 	case ledger.Return:
 		p := c.Payment
 		m.Kind = &tallyv1.LedgerCommand_Return{Return: &tallyv1.ReturnCommand{
 			Submitter: text(p.Submitter), PaymentReference: text(p.Reference.Text), PaymentDate: FormatDate(p.Reference.Date),
-			From: &p.From, To: &p.To, Paid: &p.Amount, Amount: &c.Amount,
+			From: &p.From, To: &p.To, Paid: &p.Amount, Amount: &c.Amount, Asset: text(c.Asset),
 		}}
 	case ledger.Limit:
-		m.Kind = &tallyv1.LedgerCommand_Limit{Limit: &tallyv1.LimitCommand{Account: &c.Account, Credit: &c.Credit}}
+		m.Kind = &tallyv1.LedgerCommand_Limit{Limit: &tallyv1.LimitCommand{Account: &c.Account, Credit: &c.Credit, Asset: text(c.Asset)}}
 	case ledger.Freeze:
 		account := &tallyv1.AccountCommand{Account: &c.Account}
 		m.Kind = &tallyv1.LedgerCommand_Unfreeze{Unfreeze: account}
@@ -83,6 +83,14 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 		if c.Release {
 			m.Kind = &tallyv1.LedgerCommand_Release{Release: numbers}
 		}
+	case ledger.Define:
+		m.Kind = &tallyv1.LedgerCommand_Define{Define: &tallyv1.DefineCommand{Asset: text(c.Asset), Decimals: new(uint32(c.Decimals))}}
+	case ledger.Spend:
+		spend := &tallyv1.SpendCommand{Owner: text(c.Owner), Last: c.Last}
+		for _, spent := range c.Texts {
+			spend.Texts = append(spend.Texts, text(spent))
+		}
+		m.Kind = &tallyv1.LedgerCommand_Spend{Spend: spend}
 	case ledger.Note:
 		m.Kind = &tallyv1.LedgerCommand_Opaque{Opaque: text(string(c))}
 	case ledger.BeginFile:
@@ -94,7 +102,7 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 func text(s string) string { return strings.ToValidUTF8(s, "\ufffd") }
 
 func transfer(t ledger.Transfer) *tallyv1.TransferCommand {
-	return &tallyv1.TransferCommand{From: &t.From, To: &t.To, Amount: &t.Amount, Payee: text(t.Payee)}
+	return &tallyv1.TransferCommand{From: &t.From, To: &t.To, Amount: &t.Amount, Payee: text(t.Payee), Asset: text(t.Asset)}
 }
 
 func holdIndex(h ledger.HoldID) *uint64 {

@@ -38,6 +38,7 @@ func (p *arguments) amount(place int, what string) int64 {
 func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, build func(*arguments) ledger.Command) *cobra.Command {
 	f := writeFlags{forLedger: true}
 	var reference, date string
+	var after uint64
 	command.Args = count
 	command.RunE = func(command *cobra.Command, args []string) error {
 		p := arguments{args: args}
@@ -46,7 +47,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 			return p.err
 		}
 		if reference != "" {
-			referenced := ledger.Referenced{Reference: ledger.Reference{Text: reference}, Command: c}
+			referenced := ledger.Referenced{Reference: ledger.Reference{Text: reference}, Command: c, After: after}
 			if date != "" {
 				if referenced.Reference.Date, p.err = ledgerfields.ParseDate(date); p.err != nil {
 					return usageError("--date: %v", p.err)
@@ -55,6 +56,8 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 			c = referenced
 		} else if date != "" {
 			return usageError("--date is the date of a reference, and needs --reference")
+		} else if after != 0 {
+			return usageError("--after names the refusal of a reference, and needs --reference")
 		}
 		if err := ledger.Check(c); err != nil {
 			return withExit(exitUsage, err)
@@ -65,6 +68,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 	}
 	command.Flags().StringVar(&reference, "reference", "", "your own `text` for this command, under which it is booked only once")
 	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command (default none, and the reference is never forgotten)")
+	command.Flags().Uint64Var(&after, "after", 0, "to try a refused reference again: the `index` of the entry that last refused it")
 	return f.add(command)
 }
 

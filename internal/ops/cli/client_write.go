@@ -147,8 +147,20 @@ func expiredAtOnce(err error, advice string) error {
 		"Check the clock, which shows %s. %s", err.Error(), time.Now().UTC().Format(time.RFC3339), advice)
 }
 
-// errOnlyThisTry goes with each refusal. A voter that is out of reach may hold an earlier try, which only a reference ties to this one.
+// errOnlyThisTry goes with a refusal. A voter that is out of reach may hold an earlier try, which only a reference ties to this one.
 var errOnlyThisTry = errors.New("an earlier try whose outcome was unknown may still be booked if it had no reference, or before tally upgrade finish, so run that one again with its --id")
+
+// howToRetry follows a refusal.
+func (v entryView) howToRetry() error {
+	command, _ := ledger.ParseCommand(v.Command)
+	switch r, referenced := command.(ledger.Referenced); {
+	case !referenced, v.code == ledger.ReferenceReused, v.Outcome == "":
+		return errOnlyThisTry
+	case v.code == ledger.Malformed && r.After != 0:
+		return errors.New("until tally upgrade finish has been run, leave --after out")
+	}
+	return fmt.Errorf("to try this reference again, send it under a new id with --after %d\n%w", v.Index, errOnlyThisTry)
+}
 
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8
@@ -195,7 +207,7 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint
 	}
 	if view.refused() {
-		return errors.Join(view.refusal(), errOnlyThisTry, err)
+		return errors.Join(view.refusal(), view.howToRetry(), err)
 	}
 	return withExit(code, err)
 }

@@ -112,9 +112,11 @@ type OpenRequest struct {
 	Owner   string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Issuing bool   `protobuf:"varint,5,opt,name=issuing,proto3" json:"issuing,omitempty"`
 	// Give both or neither: this much moves from that account into each new one.
-	Amount        *int64  `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	From          *uint64 `protobuf:"varint,7,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	Memo          string  `protobuf:"bytes,8,opt,name=memo,proto3" json:"memo,omitempty"`
+	Amount *int64  `protobuf:"varint,6,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	From   *uint64 `protobuf:"varint,7,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	Memo   string  `protobuf:"bytes,8,opt,name=memo,proto3" json:"memo,omitempty"`
+	// As in OpenCommand.
+	ToBeInvited   bool `protobuf:"varint,9,opt,name=to_be_invited,json=toBeInvited,proto3" json:"to_be_invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *OpenRequest) GetMemo() string {
 	return ""
 }
 
+func (x *OpenRequest) GetToBeInvited() bool {
+	if x != nil {
+		return x.ToBeInvited
+	}
+	return false
+}
+
 type OpenResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Entry       *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
@@ -269,11 +278,13 @@ func (x *OpenResponse) GetCode() string {
 type TransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUIDv7 that the client chooses, and keeps whenever it sends this command again.
-	Id            string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	From          *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
-	To            *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	Amount        *int64  `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
-	Memo          string  `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
+	Id     string  `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	From   *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	To     *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
+	Amount *int64  `protobuf:"varint,4,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Memo   string  `protobuf:"bytes,5,opt,name=memo,proto3" json:"memo,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,6,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +350,13 @@ func (x *TransferRequest) GetAmount() int64 {
 func (x *TransferRequest) GetMemo() string {
 	if x != nil {
 		return x.Memo
+	}
+	return ""
+}
+
+func (x *TransferRequest) GetAsset() string {
+	if x != nil {
+		return x.Asset
 	}
 	return ""
 }
@@ -1916,6 +1934,178 @@ func (x *GetMandateResponse) GetProof() *KeyProof {
 	return nil
 }
 
+type GetAssetRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// Types that are valid to be assigned to Of:
+	//
+	//	*GetAssetRequest_Asset
+	//	*GetAssetRequest_Account
+	Of            isGetAssetRequest_Of `protobuf_oneof:"of"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAssetRequest) Reset() {
+	*x = GetAssetRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAssetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAssetRequest) ProtoMessage() {}
+
+func (x *GetAssetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAssetRequest.ProtoReflect.Descriptor instead.
+func (*GetAssetRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *GetAssetRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *GetAssetRequest) GetOf() isGetAssetRequest_Of {
+	if x != nil {
+		return x.Of
+	}
+	return nil
+}
+
+func (x *GetAssetRequest) GetAsset() string {
+	if x != nil {
+		if x, ok := x.Of.(*GetAssetRequest_Asset); ok {
+			return x.Asset
+		}
+	}
+	return ""
+}
+
+func (x *GetAssetRequest) GetAccount() uint64 {
+	if x != nil {
+		if x, ok := x.Of.(*GetAssetRequest_Account); ok {
+			return x.Account
+		}
+	}
+	return 0
+}
+
+type isGetAssetRequest_Of interface {
+	isGetAssetRequest_Of()
+}
+
+type GetAssetRequest_Asset struct {
+	// Empty is the cluster's unnamed asset.
+	Asset string `protobuf:"bytes,2,opt,name=asset,proto3,oneof"`
+}
+
+type GetAssetRequest_Account struct {
+	// The asset that this account holds.
+	Account uint64 `protobuf:"varint,3,opt,name=account,proto3,oneof"`
+}
+
+func (*GetAssetRequest_Asset) isGetAssetRequest_Of() {}
+
+func (*GetAssetRequest_Account) isGetAssetRequest_Of() {}
+
+// GetAssetResponse is the node's word.
+type GetAssetResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	// False if the account is not open.
+	Found bool   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Asset string `protobuf:"bytes,3,opt,name=asset,proto3" json:"asset,omitempty"`
+	// Left out until the issuer has defined the asset. With 2, an amount of 1250 is 12.50.
+	Decimals *uint32 `protobuf:"varint,4,opt,name=decimals,proto3,oneof" json:"decimals,omitempty"`
+	// An account has been opened in it.
+	Used          bool `protobuf:"varint,5,opt,name=used,proto3" json:"used,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAssetResponse) Reset() {
+	*x = GetAssetResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAssetResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAssetResponse) ProtoMessage() {}
+
+func (x *GetAssetResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAssetResponse.ProtoReflect.Descriptor instead.
+func (*GetAssetResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetAssetResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *GetAssetResponse) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *GetAssetResponse) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *GetAssetResponse) GetDecimals() uint32 {
+	if x != nil && x.Decimals != nil {
+		return *x.Decimals
+	}
+	return 0
+}
+
+func (x *GetAssetResponse) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
 // KeyProof shows the row of a hold or a mandate, or the gap that its key lies in.
 type KeyProof struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1930,7 +2120,7 @@ type KeyProof struct {
 
 func (x *KeyProof) Reset() {
 	*x = KeyProof{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2132,7 @@ func (x *KeyProof) String() string {
 func (*KeyProof) ProtoMessage() {}
 
 func (x *KeyProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[22]
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2145,7 @@ func (x *KeyProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProof.ProtoReflect.Descriptor instead.
 func (*KeyProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyProof) GetCertificate() string {
@@ -2011,7 +2201,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2213,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[23]
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2226,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAccountsRequest) GetFreshness() *Freshness {
@@ -2119,7 +2309,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2321,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2334,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAccountsResponse) GetVerified() *Verified {
@@ -2202,7 +2392,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"firstEntry\x88\x01\x01\x12\x15\n" +
 	"\x03leg\x18\x05 \x01(\rH\x01R\x03leg\x88\x01\x01B\x0e\n" +
 	"\f_first_entryB\x06\n" +
-	"\x04_leg\"\xec\x01\n" +
+	"\x04_leg\"\x90\x02\n" +
 	"\vOpenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
 	"\aaccount\x18\x02 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
@@ -2211,7 +2401,8 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aissuing\x18\x05 \x01(\bR\aissuing\x12\x1b\n" +
 	"\x06amount\x18\x06 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x17\n" +
 	"\x04from\x18\a \x01(\x04H\x02R\x04from\x88\x01\x01\x12\x12\n" +
-	"\x04memo\x18\b \x01(\tR\x04memoB\n" +
+	"\x04memo\x18\b \x01(\tR\x04memo\x12\"\n" +
+	"\rto_be_invited\x18\t \x01(\bR\vtoBeInvitedB\n" +
 	"\n" +
 	"\b_accountB\t\n" +
 	"\a_amountB\a\n" +
@@ -2219,13 +2410,14 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\fOpenResponse\x12%\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0f.tally.v1.EntryR\x05entry\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x12\n" +
-	"\x04code\x18\x03 \x01(\tR\x04code\"\x9b\x01\n" +
+	"\x04code\x18\x03 \x01(\tR\x04code\"\xb1\x01\n" +
 	"\x0fTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1b\n" +
 	"\x06amount\x18\x04 \x01(\x03H\x02R\x06amount\x88\x01\x01\x12\x12\n" +
-	"\x04memo\x18\x05 \x01(\tR\x04memoB\a\n" +
+	"\x04memo\x18\x05 \x01(\tR\x04memo\x12\x14\n" +
+	"\x05asset\x18\x06 \x01(\tR\x05assetB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amount\"o\n" +
@@ -2374,7 +2566,19 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
 	"\x05found\x18\x02 \x01(\bR\x05found\x12\x12\n" +
 	"\x04left\x18\x03 \x01(\x03R\x04left\x12(\n" +
-	"\x05proof\x18\x04 \x01(\v2\x12.tally.v1.KeyProofR\x05proof\"\xa2\x01\n" +
+	"\x05proof\x18\x04 \x01(\v2\x12.tally.v1.KeyProofR\x05proof\"~\n" +
+	"\x0fGetAssetRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x16\n" +
+	"\x05asset\x18\x02 \x01(\tH\x00R\x05asset\x12\x1a\n" +
+	"\aaccount\x18\x03 \x01(\x04H\x00R\aaccountB\x04\n" +
+	"\x02of\"\xb0\x01\n" +
+	"\x10GetAssetResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
+	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x1f\n" +
+	"\bdecimals\x18\x04 \x01(\rH\x00R\bdecimals\x88\x01\x01\x12\x12\n" +
+	"\x04used\x18\x05 \x01(\bR\x04usedB\v\n" +
+	"\t_decimals\"\xa2\x01\n" +
 	"\bKeyProof\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
@@ -2398,7 +2602,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12,\n" +
 	"\x06tables\x18\x06 \x03(\v2\x14.tally.v1.TableProofR\x06tablesB\a\n" +
-	"\x05_next2\xd2\x06\n" +
+	"\x05_next2\x95\a\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -2414,7 +2618,8 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\rFindReference\x12\x1e.tally.v1.FindReferenceRequest\x1a\x1f.tally.v1.FindReferenceResponse\x12>\n" +
 	"\aGetHold\x12\x18.tally.v1.GetHoldRequest\x1a\x19.tally.v1.GetHoldResponse\x12G\n" +
 	"\n" +
-	"GetMandate\x12\x1b.tally.v1.GetMandateRequest\x1a\x1c.tally.v1.GetMandateResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"GetMandate\x12\x1b.tally.v1.GetMandateRequest\x1a\x1c.tally.v1.GetMandateResponse\x12A\n" +
+	"\bGetAsset\x12\x19.tally.v1.GetAssetRequest\x1a\x1a.tally.v1.GetAssetResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_ledger_proto_rawDescOnce sync.Once
@@ -2428,7 +2633,7 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tally_v1_ledger_proto_goTypes = []any{
 	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
 	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
@@ -2452,91 +2657,97 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*GetHoldResponse)(nil),       // 19: tally.v1.GetHoldResponse
 	(*GetMandateRequest)(nil),     // 20: tally.v1.GetMandateRequest
 	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
-	(*KeyProof)(nil),              // 22: tally.v1.KeyProof
-	(*ListAccountsRequest)(nil),   // 23: tally.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),  // 24: tally.v1.ListAccountsResponse
-	(*Entry)(nil),                 // 25: tally.v1.Entry
-	(*Freshness)(nil),             // 26: tally.v1.Freshness
-	(*Verified)(nil),              // 27: tally.v1.Verified
-	(*StateProof)(nil),            // 28: tally.v1.StateProof
-	(*RowProof)(nil),              // 29: tally.v1.RowProof
-	(*LineProof)(nil),             // 30: tally.v1.LineProof
-	(*Reference)(nil),             // 31: tally.v1.Reference
-	(*TableProof)(nil),            // 32: tally.v1.TableProof
-	(*LedgerCommand)(nil),         // 33: tally.v1.LedgerCommand
-	(*FollowRequest)(nil),         // 34: tally.v1.FollowRequest
-	(*FollowResponse)(nil),        // 35: tally.v1.FollowResponse
+	(*GetAssetRequest)(nil),       // 22: tally.v1.GetAssetRequest
+	(*GetAssetResponse)(nil),      // 23: tally.v1.GetAssetResponse
+	(*KeyProof)(nil),              // 24: tally.v1.KeyProof
+	(*ListAccountsRequest)(nil),   // 25: tally.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 26: tally.v1.ListAccountsResponse
+	(*Entry)(nil),                 // 27: tally.v1.Entry
+	(*Freshness)(nil),             // 28: tally.v1.Freshness
+	(*Verified)(nil),              // 29: tally.v1.Verified
+	(*StateProof)(nil),            // 30: tally.v1.StateProof
+	(*RowProof)(nil),              // 31: tally.v1.RowProof
+	(*LineProof)(nil),             // 32: tally.v1.LineProof
+	(*Reference)(nil),             // 33: tally.v1.Reference
+	(*TableProof)(nil),            // 34: tally.v1.TableProof
+	(*LedgerCommand)(nil),         // 35: tally.v1.LedgerCommand
+	(*FollowRequest)(nil),         // 36: tally.v1.FollowRequest
+	(*FollowResponse)(nil),        // 37: tally.v1.FollowResponse
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	25, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	25, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	25, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	26, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	27, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	27, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	27, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	28, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	28, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
-	29, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
-	26, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	30, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	31, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	28, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	25, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	28, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	27, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	30, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
 	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
-	29, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
-	30, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
-	26, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
-	27, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
-	28, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	31, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	32, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	28, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	29, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	30, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
 	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
 	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
-	26, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
-	27, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
-	25, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
-	28, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
-	26, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
-	22, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
-	26, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
-	22, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
-	28, // 33: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
-	29, // 34: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
-	26, // 35: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
-	27, // 36: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
-	5,  // 37: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
-	28, // 38: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
-	32, // 39: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
-	33, // 40: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
-	1,  // 41: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	3,  // 42: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	6,  // 43: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	23, // 44: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
-	8,  // 45: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	11, // 46: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
-	34, // 47: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
-	13, // 48: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
-	16, // 49: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
-	18, // 50: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
-	20, // 51: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
-	0,  // 52: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 53: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 54: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 55: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	24, // 56: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
-	9,  // 57: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	12, // 58: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
-	35, // 59: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
-	14, // 60: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
-	17, // 61: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
-	19, // 62: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
-	21, // 63: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
-	52, // [52:64] is the sub-list for method output_type
-	40, // [40:52] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	28, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	33, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	29, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	27, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	30, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	28, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	24, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
+	28, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	24, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
+	28, // 33: tally.v1.GetAssetRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 34: tally.v1.GetAssetResponse.verified:type_name -> tally.v1.Verified
+	30, // 35: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
+	31, // 36: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
+	28, // 37: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
+	29, // 38: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
+	5,  // 39: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
+	30, // 40: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
+	34, // 41: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
+	35, // 42: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 43: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 44: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 45: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	25, // 46: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
+	8,  // 47: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	11, // 48: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
+	36, // 49: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
+	13, // 50: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
+	16, // 51: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
+	18, // 52: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
+	20, // 53: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
+	22, // 54: tally.v1.LedgerService.GetAsset:input_type -> tally.v1.GetAssetRequest
+	0,  // 55: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 56: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 57: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 58: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	26, // 59: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
+	9,  // 60: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 61: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	37, // 62: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
+	14, // 63: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 64: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 65: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 66: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	23, // 67: tally.v1.LedgerService.GetAsset:output_type -> tally.v1.GetAssetResponse
+	55, // [55:68] is the sub-list for method output_type
+	42, // [42:55] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -2559,15 +2770,20 @@ func file_tally_v1_ledger_proto_init() {
 	file_tally_v1_ledger_proto_msgTypes[13].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
 	file_tally_v1_ledger_proto_msgTypes[20].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{
+		(*GetAssetRequest_Asset)(nil),
+		(*GetAssetRequest_Account)(nil),
+	}
 	file_tally_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_tally_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,9 @@ type LedgerCommand struct {
 	// For Execute: the id of the cluster in which the index of a post's or void's hold was read. It is not logged.
 	// A successor refuses an index past its inherited entries unless this shows it to be its own.
 	ReadIn string `protobuf:"bytes,6,opt,name=read_in,json=readIn,proto3" json:"read_in,omitempty"`
+	// To try a refused reference again: the index of the entry that last refused it. Any other try of it is "displaced", which is
+	// a refusal too. Set it only once you have decided to try again. It needs version 6 of the ledger, and a line of a file has none.
+	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LedgerCommand_Open
@@ -61,6 +64,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Command
 	//	*LedgerCommand_BeginRun
 	//	*LedgerCommand_CloseBatch
+	//	*LedgerCommand_Define
+	//	*LedgerCommand_Spend
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -136,6 +141,13 @@ func (x *LedgerCommand) GetReadIn() string {
 		return x.ReadIn
 	}
 	return ""
+}
+
+func (x *LedgerCommand) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -316,6 +328,24 @@ func (x *LedgerCommand) GetCloseBatch() *CloseBatchCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetDefine() *DefineCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Define); ok {
+			return x.Define
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetSpend() *SpendCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Spend); ok {
+			return x.Spend
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -398,6 +428,14 @@ type LedgerCommand_CloseBatch struct {
 	CloseBatch *CloseBatchCommand `protobuf:"bytes,28,opt,name=close_batch,json=closeBatch,proto3,oneof"`
 }
 
+type LedgerCommand_Define struct {
+	Define *DefineCommand `protobuf:"bytes,29,opt,name=define,proto3,oneof"`
+}
+
+type LedgerCommand_Spend struct {
+	Spend *SpendCommand `protobuf:"bytes,30,opt,name=spend,proto3,oneof"`
+}
+
 func (*LedgerCommand_Open) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Transfer) isLedgerCommand_Kind() {}
@@ -435,6 +473,10 @@ func (*LedgerCommand_Command) isLedgerCommand_Kind() {}
 func (*LedgerCommand_BeginRun) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_CloseBatch) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Define) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Spend) isLedgerCommand_Kind() {}
 
 // Reference is the sender's own name for a command, such as an end-to-end id.
 type Reference struct {
@@ -503,7 +545,9 @@ type OpenCommand struct {
 	Amount *int64  `protobuf:"varint,5,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	From   *uint64 `protobuf:"varint,6,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// Such as EUR. Empty is the cluster's unnamed asset.
-	Asset         string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
+	Asset string `protobuf:"bytes,7,opt,name=asset,proto3" json:"asset,omitempty"`
+	// The owner has no credential or invitation yet. Without this, such a name is refused as "unknown_owner".
+	ToBeInvited   bool `protobuf:"varint,8,opt,name=to_be_invited,json=toBeInvited,proto3" json:"to_be_invited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,13 +631,22 @@ func (x *OpenCommand) GetAsset() string {
 	return ""
 }
 
+func (x *OpenCommand) GetToBeInvited() bool {
+	if x != nil {
+		return x.ToBeInvited
+	}
+	return false
+}
+
 type TransferCommand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   *uint64                `protobuf:"varint,1,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	To     *uint64                `protobuf:"varint,2,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	Amount *int64                 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// Unless it is empty, the name that must own the credited account.
-	Payee         string `protobuf:"bytes,4,opt,name=payee,proto3" json:"payee,omitempty"`
+	Payee string `protobuf:"bytes,4,opt,name=payee,proto3" json:"payee,omitempty"`
+	// Unless it is empty, the asset that the accounts must hold. The amount is in its smallest unit all the same.
+	Asset         string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +709,13 @@ func (x *TransferCommand) GetPayee() string {
 	return ""
 }
 
+func (x *TransferCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 // LegsCommand books up to 10,000 transfers together or not at all.
 type LegsCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -709,7 +769,9 @@ type HoldCommand struct {
 	Amount *int64                 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	Payee  string                 `protobuf:"bytes,4,opt,name=payee,proto3" json:"payee,omitempty"`
 	// How long the funds stay reserved, such as 90s or 72h.
-	Timeout       string `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout string `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,6,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -779,14 +841,23 @@ func (x *HoldCommand) GetTimeout() string {
 	return ""
 }
 
+func (x *HoldCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 type PostCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Give one of the two: the text of the hold's reference or, for one from before version 4 of the ledger, the index of its entry.
+	// Give the text of the hold's reference. The index of its entry ends only a hold from before version 4 of the ledger, and none from version 6 on.
 	Hold          *uint64 `protobuf:"varint,1,opt,name=hold,proto3,oneof" json:"hold,omitempty"`
 	HoldReference string  `protobuf:"bytes,2,opt,name=hold_reference,json=holdReference,proto3" json:"hold_reference,omitempty"`
 	Amount        *int64  `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
 	// The name that placed it under that reference. Empty means the submitter.
-	Placer        string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
+	Placer string `protobuf:"bytes,4,opt,name=placer,proto3" json:"placer,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,5,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +916,13 @@ func (x *PostCommand) GetAmount() int64 {
 func (x *PostCommand) GetPlacer() string {
 	if x != nil {
 		return x.Placer
+	}
+	return ""
+}
+
+func (x *PostCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
 	}
 	return ""
 }
@@ -916,7 +994,9 @@ type MandateCommand struct {
 	// Who may debit the account.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// The most that it may take in all. Zero ends the mandate.
-	Limit         *int64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *int64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,4,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +1052,13 @@ func (x *MandateCommand) GetLimit() int64 {
 	return 0
 }
 
+func (x *MandateCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 // ReturnCommand pays back a transfer that was booked under a reference.
 type ReturnCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1071,9 @@ type ReturnCommand struct {
 	To          *uint64 `protobuf:"varint,5,opt,name=to,proto3,oneof" json:"to,omitempty"`
 	Paid        *int64  `protobuf:"varint,6,opt,name=paid,proto3,oneof" json:"paid,omitempty"`
 	// How much of it goes back.
-	Amount        *int64 `protobuf:"varint,7,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	Amount *int64 `protobuf:"varint,7,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,8,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1068,11 +1157,20 @@ func (x *ReturnCommand) GetAmount() int64 {
 	return 0
 }
 
+func (x *ReturnCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
 type LimitCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account *uint64                `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
 	// How far the account may go negative.
-	Credit        *int64 `protobuf:"varint,2,opt,name=credit,proto3,oneof" json:"credit,omitempty"`
+	Credit *int64 `protobuf:"varint,2,opt,name=credit,proto3,oneof" json:"credit,omitempty"`
+	// As in TransferCommand.
+	Asset         string `protobuf:"bytes,3,opt,name=asset,proto3" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1219,130 @@ func (x *LimitCommand) GetCredit() int64 {
 	return 0
 }
 
+func (x *LimitCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+// DefineCommand gives an asset its decimal places, once and for good. Only the issuer may. It changes no amount.
+type DefineCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty is the cluster's unnamed asset.
+	Asset string `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	// From 0 to 18.
+	Decimals      *uint32 `protobuf:"varint,2,opt,name=decimals,proto3,oneof" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DefineCommand) Reset() {
+	*x = DefineCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefineCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefineCommand) ProtoMessage() {}
+
+func (x *DefineCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefineCommand.ProtoReflect.Descriptor instead.
+func (*DefineCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DefineCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *DefineCommand) GetDecimals() uint32 {
+	if x != nil && x.Decimals != nil {
+		return *x.Decimals
+	}
+	return 0
+}
+
+// SpendCommand logs references that the ledger forgot before version 6. tally upgrade finish sends it.
+type SpendCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Texts []string               `protobuf:"bytes,2,rep,name=texts,proto3" json:"texts,omitempty"`
+	// All the owner's forgotten references have now been logged.
+	Last          bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpendCommand) Reset() {
+	*x = SpendCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpendCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpendCommand) ProtoMessage() {}
+
+func (x *SpendCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpendCommand.ProtoReflect.Descriptor instead.
+func (*SpendCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SpendCommand) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *SpendCommand) GetTexts() []string {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+func (x *SpendCommand) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type AccountCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       *uint64                `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
@@ -1130,7 +1352,7 @@ type AccountCommand struct {
 
 func (x *AccountCommand) Reset() {
 	*x = AccountCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[11]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1364,7 @@ func (x *AccountCommand) String() string {
 func (*AccountCommand) ProtoMessage() {}
 
 func (x *AccountCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[11]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1377,7 @@ func (x *AccountCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountCommand.ProtoReflect.Descriptor instead.
 func (*AccountCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AccountCommand) GetAccount() uint64 {
@@ -1177,7 +1399,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1411,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1424,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeCommand) GetFirst() uint64 {
@@ -1250,7 +1472,7 @@ type BeginRunCommand struct {
 
 func (x *BeginRunCommand) Reset() {
 	*x = BeginRunCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1484,7 @@ func (x *BeginRunCommand) String() string {
 func (*BeginRunCommand) ProtoMessage() {}
 
 func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1497,7 @@ func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRunCommand.ProtoReflect.Descriptor instead.
 func (*BeginRunCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BeginRunCommand) GetBatch() string {
@@ -1347,7 +1569,7 @@ type RunLine struct {
 
 func (x *RunLine) Reset() {
 	*x = RunLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1581,7 @@ func (x *RunLine) String() string {
 func (*RunLine) ProtoMessage() {}
 
 func (x *RunLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1594,7 @@ func (x *RunLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLine.ProtoReflect.Descriptor instead.
 func (*RunLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RunLine) GetRun() uint64 {
@@ -1406,7 +1628,7 @@ type CloseBatchCommand struct {
 
 func (x *CloseBatchCommand) Reset() {
 	*x = CloseBatchCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1640,7 @@ func (x *CloseBatchCommand) String() string {
 func (*CloseBatchCommand) ProtoMessage() {}
 
 func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1653,7 @@ func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseBatchCommand.ProtoReflect.Descriptor instead.
 func (*CloseBatchCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CloseBatchCommand) GetBatch() string {
@@ -1455,7 +1677,7 @@ type BeginFileCommand struct {
 
 func (x *BeginFileCommand) Reset() {
 	*x = BeginFileCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1689,7 @@ func (x *BeginFileCommand) String() string {
 func (*BeginFileCommand) ProtoMessage() {}
 
 func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1702,7 @@ func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileCommand.ProtoReflect.Descriptor instead.
 func (*BeginFileCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BeginFileCommand) GetFile() []byte {
@@ -1524,7 +1746,7 @@ type FileLine struct {
 
 func (x *FileLine) Reset() {
 	*x = FileLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1758,7 @@ func (x *FileLine) String() string {
 func (*FileLine) ProtoMessage() {}
 
 func (x *FileLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1771,7 @@ func (x *FileLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLine.ProtoReflect.Descriptor instead.
 func (*FileLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FileLine) GetFile() []byte {
@@ -1591,14 +1813,15 @@ var File_tally_v1_ledger_command_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\x83\t\n" +
+	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xfc\t\n" +
 	"\rLedgerCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04memo\x18\x02 \x01(\tR\x04memo\x121\n" +
 	"\treference\x18\x03 \x01(\v2\x13.tally.v1.ReferenceR\treference\x12&\n" +
 	"\x04line\x18\x04 \x01(\v2\x12.tally.v1.FileLineR\x04line\x12,\n" +
 	"\brun_line\x18\x05 \x01(\v2\x11.tally.v1.RunLineR\arunLine\x12\x17\n" +
-	"\aread_in\x18\x06 \x01(\tR\x06readIn\x12+\n" +
+	"\aread_in\x18\x06 \x01(\tR\x06readIn\x12\x14\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12+\n" +
 	"\x04open\x18\n" +
 	" \x01(\v2\x15.tally.v1.OpenCommandH\x00R\x04open\x127\n" +
 	"\btransfer\x18\v \x01(\v2\x19.tally.v1.TransferCommandH\x00R\btransfer\x12+\n" +
@@ -1620,11 +1843,13 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\acommand\x18\x1a \x01(\fH\x00R\acommand\x128\n" +
 	"\tbegin_run\x18\x1b \x01(\v2\x19.tally.v1.BeginRunCommandH\x00R\bbeginRun\x12>\n" +
 	"\vclose_batch\x18\x1c \x01(\v2\x1b.tally.v1.CloseBatchCommandH\x00R\n" +
-	"closeBatchB\x06\n" +
+	"closeBatch\x121\n" +
+	"\x06define\x18\x1d \x01(\v2\x17.tally.v1.DefineCommandH\x00R\x06define\x12.\n" +
+	"\x05spend\x18\x1e \x01(\v2\x16.tally.v1.SpendCommandH\x00R\x05spendB\x06\n" +
 	"\x04kind\"3\n" +
 	"\tReference\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
-	"\x04date\x18\x02 \x01(\tR\x04date\"\xde\x01\n" +
+	"\x04date\x18\x02 \x01(\tR\x04date\"\x82\x02\n" +
 	"\vOpenCommand\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x14\n" +
@@ -1632,49 +1857,54 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\aissuing\x18\x04 \x01(\bR\aissuing\x12\x1b\n" +
 	"\x06amount\x18\x05 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x17\n" +
 	"\x04from\x18\x06 \x01(\x04H\x02R\x04from\x88\x01\x01\x12\x14\n" +
-	"\x05asset\x18\a \x01(\tR\x05assetB\n" +
+	"\x05asset\x18\a \x01(\tR\x05asset\x12\"\n" +
+	"\rto_be_invited\x18\b \x01(\bR\vtoBeInvitedB\n" +
 	"\n" +
 	"\b_accountB\t\n" +
 	"\a_amountB\a\n" +
-	"\x05_from\"\x8d\x01\n" +
+	"\x05_from\"\xa3\x01\n" +
 	"\x0fTransferCommand\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03H\x02R\x06amount\x88\x01\x01\x12\x14\n" +
-	"\x05payee\x18\x04 \x01(\tR\x05payeeB\a\n" +
+	"\x05payee\x18\x04 \x01(\tR\x05payee\x12\x14\n" +
+	"\x05asset\x18\x05 \x01(\tR\x05assetB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\t\n" +
 	"\a_amount\"F\n" +
 	"\vLegsCommand\x127\n" +
-	"\ttransfers\x18\x01 \x03(\v2\x19.tally.v1.TransferCommandR\ttransfers\"\xa3\x01\n" +
+	"\ttransfers\x18\x01 \x03(\v2\x19.tally.v1.TransferCommandR\ttransfers\"\xb9\x01\n" +
 	"\vHoldCommand\x12\x17\n" +
 	"\x04from\x18\x01 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x02 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03H\x02R\x06amount\x88\x01\x01\x12\x14\n" +
 	"\x05payee\x18\x04 \x01(\tR\x05payee\x12\x18\n" +
-	"\atimeout\x18\x05 \x01(\tR\atimeoutB\a\n" +
+	"\atimeout\x18\x05 \x01(\tR\atimeout\x12\x14\n" +
+	"\x05asset\x18\x06 \x01(\tR\x05assetB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\t\n" +
-	"\a_amount\"\x96\x01\n" +
+	"\a_amount\"\xac\x01\n" +
 	"\vPostCommand\x12\x17\n" +
 	"\x04hold\x18\x01 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
 	"\x0ehold_reference\x18\x02 \x01(\tR\rholdReference\x12\x1b\n" +
 	"\x06amount\x18\x03 \x01(\x03H\x01R\x06amount\x88\x01\x01\x12\x16\n" +
-	"\x06placer\x18\x04 \x01(\tR\x06placerB\a\n" +
+	"\x06placer\x18\x04 \x01(\tR\x06placer\x12\x14\n" +
+	"\x05asset\x18\x05 \x01(\tR\x05assetB\a\n" +
 	"\x05_holdB\t\n" +
 	"\a_amount\"n\n" +
 	"\vVoidCommand\x12\x17\n" +
 	"\x04hold\x18\x01 \x01(\x04H\x00R\x04hold\x88\x01\x01\x12%\n" +
 	"\x0ehold_reference\x18\x02 \x01(\tR\rholdReference\x12\x16\n" +
 	"\x06placer\x18\x03 \x01(\tR\x06placerB\a\n" +
-	"\x05_hold\"t\n" +
+	"\x05_hold\"\x8a\x01\n" +
 	"\x0eMandateCommand\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
-	"\x05limit\x18\x03 \x01(\x03H\x01R\x05limit\x88\x01\x01B\n" +
+	"\x05limit\x18\x03 \x01(\x03H\x01R\x05limit\x88\x01\x01\x12\x14\n" +
+	"\x05asset\x18\x04 \x01(\tR\x05assetB\n" +
 	"\n" +
 	"\b_accountB\b\n" +
-	"\x06_limit\"\x85\x02\n" +
+	"\x06_limit\"\x9b\x02\n" +
 	"\rReturnCommand\x12\x1c\n" +
 	"\tsubmitter\x18\x01 \x01(\tR\tsubmitter\x12+\n" +
 	"\x11payment_reference\x18\x02 \x01(\tR\x10paymentReference\x12!\n" +
@@ -1682,17 +1912,27 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x04from\x18\x04 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x05 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x17\n" +
 	"\x04paid\x18\x06 \x01(\x03H\x02R\x04paid\x88\x01\x01\x12\x1b\n" +
-	"\x06amount\x18\a \x01(\x03H\x03R\x06amount\x88\x01\x01B\a\n" +
+	"\x06amount\x18\a \x01(\x03H\x03R\x06amount\x88\x01\x01\x12\x14\n" +
+	"\x05asset\x18\b \x01(\tR\x05assetB\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_paidB\t\n" +
-	"\a_amount\"a\n" +
+	"\a_amount\"w\n" +
 	"\fLimitCommand\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x1b\n" +
-	"\x06credit\x18\x02 \x01(\x03H\x01R\x06credit\x88\x01\x01B\n" +
+	"\x06credit\x18\x02 \x01(\x03H\x01R\x06credit\x88\x01\x01\x12\x14\n" +
+	"\x05asset\x18\x03 \x01(\tR\x05assetB\n" +
 	"\n" +
 	"\b_accountB\t\n" +
-	"\a_credit\";\n" +
+	"\a_credit\"S\n" +
+	"\rDefineCommand\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1f\n" +
+	"\bdecimals\x18\x02 \x01(\rH\x00R\bdecimals\x88\x01\x01B\v\n" +
+	"\t_decimals\"N\n" +
+	"\fSpendCommand\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05texts\x18\x02 \x03(\tR\x05texts\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\";\n" +
 	"\x0eAccountCommand\x12\x1d\n" +
 	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01B\n" +
 	"\n" +
@@ -1742,7 +1982,7 @@ func file_tally_v1_ledger_command_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_command_proto_rawDescData
 }
 
-var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*LedgerCommand)(nil),     // 0: tally.v1.LedgerCommand
 	(*Reference)(nil),         // 1: tally.v1.Reference
@@ -1755,18 +1995,20 @@ var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*MandateCommand)(nil),    // 8: tally.v1.MandateCommand
 	(*ReturnCommand)(nil),     // 9: tally.v1.ReturnCommand
 	(*LimitCommand)(nil),      // 10: tally.v1.LimitCommand
-	(*AccountCommand)(nil),    // 11: tally.v1.AccountCommand
-	(*RangeCommand)(nil),      // 12: tally.v1.RangeCommand
-	(*BeginRunCommand)(nil),   // 13: tally.v1.BeginRunCommand
-	(*RunLine)(nil),           // 14: tally.v1.RunLine
-	(*CloseBatchCommand)(nil), // 15: tally.v1.CloseBatchCommand
-	(*BeginFileCommand)(nil),  // 16: tally.v1.BeginFileCommand
-	(*FileLine)(nil),          // 17: tally.v1.FileLine
+	(*DefineCommand)(nil),     // 11: tally.v1.DefineCommand
+	(*SpendCommand)(nil),      // 12: tally.v1.SpendCommand
+	(*AccountCommand)(nil),    // 13: tally.v1.AccountCommand
+	(*RangeCommand)(nil),      // 14: tally.v1.RangeCommand
+	(*BeginRunCommand)(nil),   // 15: tally.v1.BeginRunCommand
+	(*RunLine)(nil),           // 16: tally.v1.RunLine
+	(*CloseBatchCommand)(nil), // 17: tally.v1.CloseBatchCommand
+	(*BeginFileCommand)(nil),  // 18: tally.v1.BeginFileCommand
+	(*FileLine)(nil),          // 19: tally.v1.FileLine
 }
 var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	1,  // 0: tally.v1.LedgerCommand.reference:type_name -> tally.v1.Reference
-	17, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
-	14, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
+	19, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
+	16, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
 	2,  // 3: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
 	3,  // 4: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
 	4,  // 5: tally.v1.LedgerCommand.legs:type_name -> tally.v1.LegsCommand
@@ -1776,20 +2018,22 @@ var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	8,  // 9: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
 	9,  // 10: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
 	10, // 11: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
-	11, // 12: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
-	11, // 13: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
-	11, // 14: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
-	12, // 15: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
-	12, // 16: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
-	16, // 17: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
-	13, // 18: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
-	15, // 19: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
-	3,  // 20: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 12: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
+	13, // 13: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
+	13, // 14: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
+	14, // 15: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
+	14, // 16: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
+	18, // 17: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
+	15, // 18: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
+	17, // 19: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
+	11, // 20: tally.v1.LedgerCommand.define:type_name -> tally.v1.DefineCommand
+	12, // 21: tally.v1.LedgerCommand.spend:type_name -> tally.v1.SpendCommand
+	3,  // 22: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_command_proto_init() }
@@ -1817,6 +2061,8 @@ func file_tally_v1_ledger_command_proto_init() {
 		(*LedgerCommand_Command)(nil),
 		(*LedgerCommand_BeginRun)(nil),
 		(*LedgerCommand_CloseBatch)(nil),
+		(*LedgerCommand_Define)(nil),
+		(*LedgerCommand_Spend)(nil),
 	}
 	file_tally_v1_ledger_command_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -1827,14 +2073,15 @@ func file_tally_v1_ledger_command_proto_init() {
 	file_tally_v1_ledger_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[11].OneofWrappers = []any{}
-	file_tally_v1_ledger_command_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_command_proto_rawDesc), len(file_tally_v1_ledger_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -157,7 +157,7 @@ func (f *facts) findings(v *Verdict) {
 		switch booking := f.ledger.Booking(name, c.Request.Reference.Text, size); {
 		case booking != nil && (booking.Date == date.UnixMilli() || date.UnixMilli() > f.ledger.Floor(name, size)):
 			v.of(c, got.Status == "booked" && got.Entry != nil && got.Entry.Index == booking.Index, "at %d it said %q of what %d booked", size, got.Status, booking.Index)
-		case max(date.UnixMilli(), 1) <= f.ledger.Floor(name, size), f.ledger.Spent(name, c.Request.Reference.Text, size): // With no date, it may be any that is forgotten.
+		case max(date.UnixMilli(), 1) <= f.ledger.Floor(name, size), f.ledger.Spent(name, c.Request.Reference.Text, size), f.ledger.HasLostTexts(name, size): // With no date, it may be any that is forgotten.
 			v.of(c, got.Status == "unknown", "at %d it said %q, and cannot know", size, got.Status)
 		default:
 			v.of(c, got.Status == "not_booked", "at %d it said %q of what is not booked", size, got.Status)

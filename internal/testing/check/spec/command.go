@@ -40,6 +40,15 @@ const opPostOfPlacer, opVoidOfPlacer Op = 20, 21
 // A begin run with the marks of version 5 has its own too.
 const opBeginMarkedRun Op = 22
 
+// These came with version 6.
+const (
+	opRetry Op = 23 + iota
+	opInAssets
+	OpDefine
+	opOpenToBeInvited
+	OpSpend
+)
+
 func (r Run) marked() bool { return r.Compared != 0 || r.Asked != 0 }
 
 // NoDate is the date of an undated reference.
@@ -51,6 +60,25 @@ func (c Command) needsVersion4() bool {
 	return c.ofPlacer() || c.Turn != nil || c.Op == OpBeginRun || c.Op == OpCloseBatch
 }
 
+func (c Command) needsVersion6() bool {
+	return c.After != 0 || c.inAssets() || c.ToBeInvited || c.Op == OpDefine || c.Op == OpSpend
+}
+
+// expected gives the fields that say which asset each amount must be in.
+func (c *Command) expected() (assets []*string) {
+	if slices.Contains([]Op{OpTransfer, OpHold, OpPost, OpMandate, OpReturn, OpLimit}, c.Op) {
+		return []*string{&c.In}
+	}
+	for i := range c.Legs {
+		assets = append(assets, &c.Legs[i].In)
+	}
+	return assets
+}
+
+func (c Command) inAssets() bool {
+	return !c.Plain && slices.ContainsFunc(c.expected(), func(asset *string) bool { return *asset != "" })
+}
+
 const dayMs = 24 * 60 * 60 * 1000
 
 // Leg is one movement that a command asks for.
@@ -58,6 +86,7 @@ type Leg struct {
 	From, To uint64
 	Amount   int64
 	Payee    string
+	In       string // the asset that it expects
 }
 
 // Reference is a sender's name for a command.
@@ -88,6 +117,7 @@ type Command struct {
 	Op    Op
 	Plain bool       // in encoding 1
 	Under *Reference // that it is booked under
+	After uint64     // the refusal that it follows
 	Turn  *Turn
 	Run   Run // that it begins
 
@@ -95,7 +125,10 @@ type Command struct {
 	Legs          []Leg
 	Account, Last uint64 // the first and last number, a hold's index, or a file's digest
 	Count         uint32
-	Flag          bool      // issuing, frozen or release
+	Flag          bool // issuing, frozen, release or last
+	ToBeInvited   bool
+	Decimals      uint8
+	Texts         []string  // to spend
 	Number        int64     // a timeout, a limit, a credit, or the amount to post or return
 	Name, Asset   string    // an owner, a mandate's holder, a payment's submitter, a hold's placer or a batch
 	Earlier       Reference // of the hold or the payment
@@ -127,6 +160,8 @@ func (x *codec) write(field any) {
 		x.out = be.AppendUint32(x.out, *f)
 	case *string:
 		x.out = appendBytes(x.out, []byte(*f))
+	case *uint8:
+		x.out = append(x.out, *f)
 	case *Digest:
 		x.out = append(x.out, f[:]...)
 	case *bool:
@@ -144,6 +179,8 @@ func (x *codec) read(field any) {
 		*f = x.in.u32()
 	case *string:
 		*f = string(x.in.bytes())
+	case *uint8:
+		*f = x.in.u8()
 	case *Digest:
 		*f = Digest(x.in.take(len(f)))
 	case *bool:
@@ -157,6 +194,9 @@ func (x *codec) leg(l *Leg) { x.fields(&l.From, &l.To, &l.Amount, &l.Payee) }
 // visit reports whether the operation exists, and its fields could be decoded.
 func (c *Command) visit(x *codec) bool {
 	switch c.Op {
+	case opOpenToBeInvited:
+		c.Op, c.ToBeInvited = OpOpen, true
+		return c.visit(x) && !c.Plain
 	case OpOpen:
 		x.fields(&c.Account, &c.Count, &c.Flag, &c.From, &c.Amount, &c.Name)
 		if !c.Plain {
@@ -208,6 +248,17 @@ func (c *Command) visit(x *codec) bool {
 		x.fields(&c.Account, &c.Last, &c.Name, &c.Flag)
 	case OpNote:
 		x.fields(&c.Name)
+	case OpDefine:
+		x.fields(&c.Asset, &c.Decimals)
+	case OpSpend:
+		count := uint32(len(c.Texts))
+		x.fields(&c.Name, &c.Flag, &count)
+		if x.in != nil {
+			c.Texts = make([]string, min(int(count), len(x.in.rest)+1))
+		}
+		for i := range c.Texts {
+			x.fields(&c.Texts[i])
+		}
 	case OpBeginFile:
 		x.fields(&c.Account, &c.Last, new(uint32(1)), &c.Count, new(false))
 		return c.bare()
@@ -239,18 +290,35 @@ func (c Command) Encode() []byte {
 		x.out = append(x.out, byte(opRunLine))
 		x.fields(&c.Turn.Run, &c.Turn.Number, &c.Turn.Place)
 	}
-	if c.Under != nil {
-		x.out = append(x.out, byte(opReferenced))
-		x.fields(&c.Under.Text, &c.Under.Date)
+	if c.After != 0 {
+		x.fields(new(uint8(opRetry)), &c.After, &c.Under.Text, &c.Under.Date)
+	} else if c.Under != nil {
+		x.fields(new(uint8(opReferenced)), &c.Under.Text, &c.Under.Date)
 	}
-	if c.ofPlacer() {
+	inAssets := c.inAssets()
+	if inAssets {
+		x.out = append(x.out, byte(opInAssets))
+	}
+	switch {
+	case c.ofPlacer():
 		c.Op += opPostOfPlacer - OpPost
-	} else if c.Run.marked() {
+	case c.Run.marked():
 		c.Op = opBeginMarkedRun
+	case c.ToBeInvited:
+		c.Op = opOpenToBeInvited
 	}
 	x.out = append(x.out, byte(c.Op))
-	c.visit(&x)
+	if c.visit(&x); inAssets {
+		c.visitAssets(&x)
+	}
 	return x.out
+}
+
+func (c *Command) visitAssets(x *codec) bool {
+	for _, asset := range c.expected() {
+		x.fields(asset)
+	}
+	return c.inAssets()
 }
 
 // Decode reports whether the bytes are a command.
@@ -263,20 +331,29 @@ func Decode(data []byte) (c Command, ok bool) {
 		x.fields(&c.Turn.Run, &c.Turn.Number, &c.Turn.Place)
 		c.Op = Op(x.in.u8())
 	}
+	if c.Op == opRetry && c.Turn == nil {
+		if x.fields(&c.After); c.After != 0 {
+			c.Op = opReferenced
+		}
+	}
 	if c.Op == opReferenced && !c.Plain {
 		c.Under = new(Reference)
 		x.fields(&c.Under.Text, &c.Under.Date)
 		c.Op = Op(x.in.u8())
 	}
-	ok = c.visit(&x)
+	inAssets := c.Op == opInAssets
+	if inAssets {
+		c.Op = Op(x.in.u8())
+	}
+	ok = c.visit(&x) && (!inAssets || c.visitAssets(&x))
 	return c, ok && x.in.whole() && (c.Plain || encoding == 2)
 }
 
 // essence is what must be the same for a resend to be a duplicate.
 func (c Command) essence() string {
-	c.Turn, c.Payee, c.Legs = nil, "", slices.Clone(c.Legs)
+	c.Turn, c.After, c.Payee, c.In, c.ToBeInvited, c.Legs = nil, 0, "", "", false, slices.Clone(c.Legs)
 	for i := range c.Legs {
-		c.Legs[i].Payee = ""
+		c.Legs[i].Payee, c.Legs[i].In = "", ""
 	}
 	return string(c.Encode())
 }
@@ -300,7 +377,7 @@ func (l Leg) valid() bool {
 }
 
 func (c Command) valid(version uint64) bool {
-	if c.Under != nil && !c.Under.valid(version) {
+	if c.Under != nil && !c.Under.valid(version) || slices.ContainsFunc(c.expected(), func(asset *string) bool { return !validAsset(*asset) }) {
 		return false
 	}
 	owner := c.Name == "" || validName(c.Name)
@@ -326,6 +403,10 @@ func (c Command) valid(version uint64) bool {
 		return c.Number >= 0
 	case OpReserve:
 		return owner && c.Account <= c.Last
+	case OpDefine:
+		return validAsset(c.Asset) && c.Decimals <= 18
+	case OpSpend:
+		return validName(c.Name) && len(c.Texts) <= 4096 && !slices.ContainsFunc(c.Texts, func(text string) bool { return !validText(text) })
 	case OpBeginFile:
 		return c.Count > 0
 	case OpBeginRun:

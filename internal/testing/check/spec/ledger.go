@@ -102,6 +102,7 @@ type Ledger struct {
 	standing []*Hold
 	mandates map[grant]past[*int64]
 	ranges   []numbers
+	decimals map[string]uint8
 	opened   map[string]uint64
 	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
@@ -124,7 +125,7 @@ func NewLedger(issuer string) *Ledger {
 	return &Ledger{
 		issuer: issuer, chains: map[string]past[link]{}, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
-		files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
+		decimals: map[string]uint8{}, files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
 	}
 }
 
@@ -184,6 +185,11 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 		if before < 5 && l.version >= 5 {
 			l.beginSpending()
 		}
+		if before < 6 && l.version >= 6 {
+			for _, n := range l.names {
+				n.lost = n.lost.with(l.index, n.unspent)
+			}
+		}
 		if timed {
 			l.expire()
 			l.forgetExcess()
@@ -202,7 +208,7 @@ var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: d
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)
-	if !ok || !c.Plain && l.secret == nil || c.needsVersion4() && l.version < 4 || c.Run.marked() && l.version < 5 {
+	if !ok || !c.Plain && l.secret == nil || c.needsVersion4() && l.version < 4 || c.Run.marked() && l.version < 5 || c.needsVersion6() && l.version < 6 {
 		return malformed, []byte{1, byte(malformed)}
 	}
 	var debited, credited uint64

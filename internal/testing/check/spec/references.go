@@ -18,8 +18,15 @@ type namespace struct {
 	blocks   [2][][]*Booking // the second are those that were dated ahead
 	floor    past[int64]
 	unspent  bool                  // it has forgotten texts that are not spent. No schedule lifts the bound on those.
-	refused  map[string]int64      // the time before which ids are displaced. No schedule has so many that one is dropped.
+	lost     past[bool]            // unspent, from version 6 on
+	refused  map[string]refusal    // No schedule has so many that one is dropped.
 	spent    map[string]past[bool] // No schedule reaches the bound on these.
+}
+
+// refusal has the time before which ids are displaced or, from version 6 on, its entry.
+type refusal struct {
+	before int64
+	entry  uint64
 }
 
 func (n *namespace) size() int { return len(n.blocks[0]) + len(n.blocks[1]) }
@@ -40,7 +47,7 @@ type memory struct {
 
 func (m *memory) meet(name string) *namespace {
 	if m.names[name] == nil {
-		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}, spent: map[string]past[bool]{}, refused: map[string]int64{}}
+		m.names[name] = &namespace{bookings: map[string]past[*Booking]{}, spent: map[string]past[bool]{}, refused: map[string]refusal{}}
 		m.order = append(m.order, m.names[name])
 	}
 	return m.names[name]
@@ -75,10 +82,50 @@ func (l *Ledger) referenced(c Command) Code {
 }
 
 func (l *Ledger) keepRefusal(c Command, code Code) {
-	if l.version >= 5 && c.Under != nil && c.Under.Text != "" && !slices.Contains([]Code{OK, Duplicate, referenceReused, displaced, outOfTurn}, code) {
+	hadItsTurn := c.Turn == nil || l.done != 0
+	switch {
+	case l.version < 5 || c.Under == nil || c.Under.Text == "" || slices.Contains([]Code{Duplicate, referenceReused, outOfTurn}, code):
+	case code == OK && l.version >= 6:
+		delete(l.meet(l.submitter).refused, c.Under.Text)
+	case code == OK, code == displaced && (l.version < 6 || !hadItsTurn):
+	case l.version >= 6:
+		l.meet(l.submitter).refused[c.Under.Text] = refusal{entry: l.index}
+	default:
 		refused := l.meet(l.submitter).refused
-		refused[c.Under.Text] = max(refused[c.Under.Text], l.idTime+1, min(l.time, l.idTime+60_000))
+		refused[c.Under.Text] = refusal{before: max(refused[c.Under.Text].before, l.idTime+1, min(l.time, l.idTime+60_000))}
 	}
+}
+
+func (l *Ledger) isDisplaced(c Command) bool {
+	var last refusal
+	if n := l.names[l.submitter]; n != nil {
+		last = n.refused[c.Under.Text]
+	}
+	switch {
+	case last.before != 0:
+		return l.idTime < last.before
+	case c.Turn != nil:
+		return last.entry > l.payer().running(c.Turn.Run).ran
+	}
+	return c.After != last.entry
+}
+
+// HasLostTexts reports whether version 6 takes all the name's unknown references for too old, after size entries.
+func (l *Ledger) HasLostTexts(name string, size uint64) bool {
+	return l.names[name] != nil && l.names[name].lost.at(size)
+}
+
+func (l *Ledger) spendTexts(c Command) Code {
+	if l.submitter != l.issuer {
+		return denied
+	}
+	if n := l.names[c.Name]; l.HasLostTexts(c.Name, latest) {
+		for _, text := range c.Texts {
+			n.spent[text] = n.spent[text].with(l.index, true)
+		}
+		n.unspent, n.lost = !c.Flag, n.lost.with(l.index, !c.Flag)
+	}
+	return OK
 }
 
 func (l *Ledger) once(c Command) Code {
@@ -92,10 +139,10 @@ func (l *Ledger) once(c Command) Code {
 		return referenceReused
 	case c.Under.Date > l.time+dayMs:
 		return invalid
-	case forgotten, l.Spent(l.submitter, c.Under.Text, latest),
+	case forgotten, l.Spent(l.submitter, c.Under.Text, latest), l.HasLostTexts(l.submitter, latest),
 		c.Under.Date == NoDate && c.Turn == nil && l.names[l.submitter] != nil && l.names[l.submitter].unspent:
 		return tooOld
-	case l.names[l.submitter] != nil && l.idTime < l.names[l.submitter].refused[c.Under.Text]:
+	case l.isDisplaced(c):
 		return displaced
 	}
 	code := l.execute(c)

@@ -38,6 +38,10 @@ func (l *Ledger) execute(c Command) Code {
 		return l.control(c)
 	case OpReserve:
 		return l.reserve(c)
+	case OpDefine:
+		return l.define(c)
+	case OpSpend:
+		return l.spendTexts(c)
 	case OpBeginFile:
 		return l.beginFile(c)
 	case OpBeginRun:
@@ -54,12 +58,25 @@ func (l *Ledger) route(leg Leg, to *record.Account) Code {
 	if from == nil || to == nil {
 		return noAccount
 	}
-	return cmp.Or(when(from.Owner != l.submitter && l.Mandate(leg.From, l.submitter, latest) == nil, denied), state(from, to, leg.Payee))
+	return cmp.Or(when(from.Owner != l.submitter && l.Mandate(leg.From, l.submitter, latest) == nil, denied), state(from, to, leg.Payee, leg.In))
 }
 
-func state(from, to *record.Account, payee string) Code {
+func state(from, to *record.Account, payee, asset string) Code {
 	return cmp.Or(when(from.Closed || to.Closed, closed), when(from.Frozen || to.Frozen, frozen),
-		when(from.Asset != to.Asset, wrongAsset), when(payee != "" && payee != to.Owner, wrongPayee))
+		when(from.Asset != to.Asset, wrongAsset), holding(from, asset), when(payee != "" && payee != to.Owner, wrongPayee))
+}
+
+func holding(a *record.Account, asset string) Code {
+	return when(asset != "" && asset != a.Asset, wrongAsset)
+}
+
+func (l *Ledger) define(c Command) Code {
+	places, defined := l.decimals[c.Asset]
+	code := cmp.Or(when(l.submitter != l.issuer, denied), when(defined && places != c.Decimals, exists))
+	if code == OK {
+		l.decimals[c.Asset] = c.Decimals
+	}
+	return code
 }
 
 func (l *Ledger) debit(number uint64, amount int64) Code {
@@ -101,7 +118,7 @@ func (l *Ledger) open(c Command) Code {
 		when(c.Amount > math.MaxInt64/int64(count), overflow))
 	total := c.Amount * int64(count)
 	if code == OK && total > 0 {
-		code = l.route(c.Leg, &a)
+		code = l.route(Leg{From: c.From}, &a)
 	}
 	if code == OK && total > 0 {
 		code = l.debit(c.From, total)
@@ -225,12 +242,12 @@ func (l *Ledger) hold(c Command) Code {
 // settle posts a hold, or voids it, which pays nothing.
 func (l *Ledger) settle(c Command) Code {
 	h := l.FindHold(c.Account, cmp.Or(c.Name, l.submitter), c.Earlier.Text, latest)
-	if h == nil || l.time >= h.Expires {
+	if h == nil || l.time >= h.Expires || l.version >= 6 && c.Earlier.Text == "" {
 		return noHold
 	}
 	code := when(l.submitter != h.Placer && l.submitter != l.now(h.To).Owner && l.submitter != l.issuer, denied)
 	if c.Op == OpPost {
-		code = cmp.Or(when(l.submitter != h.Placer, denied), when(c.Number > h.Amount, overLimit), state(l.now(h.From), l.now(h.To), ""), l.room(h.To, c.Number))
+		code = cmp.Or(when(l.submitter != h.Placer, denied), when(c.Number > h.Amount, overLimit), state(l.now(h.From), l.now(h.To), "", c.In), l.room(h.To, c.Number))
 	}
 	if code == OK {
 		l.end(h)
@@ -277,9 +294,9 @@ func (l *Ledger) mandate(c Command) Code {
 		}
 	}
 	var left *int64
-	code := when(a.Owner != l.submitter, denied)
+	code := cmp.Or(when(a.Owner != l.submitter, denied), when(c.Number > 0 && a.Closed, closed), holding(a, c.In))
 	if c.Number > 0 {
-		left, code = &c.Number, cmp.Or(code, when(a.Closed, closed), when(l.mandates[g].at(latest) == nil && granted >= l.bound("mandates"), full))
+		left, code = &c.Number, cmp.Or(code, when(l.mandates[g].at(latest) == nil && granted >= l.bound("mandates"), full))
 	}
 	if code != OK {
 		return code
@@ -305,7 +322,7 @@ func (l *Ledger) payBack(c Command) Code {
 	if payment == nil || payment.essence != (Command{Op: OpTransfer, Leg: c.Leg, Under: &c.Earlier}).essence() {
 		return noPayment
 	}
-	code := cmp.Or(when(c.Number > c.Amount-payment.returned, overLimit), state(payee, payer, ""), funds(payee, c.Number), l.credit(c.From, c.Number))
+	code := cmp.Or(when(c.Number > c.Amount-payment.returned, overLimit), state(payee, payer, "", c.In), funds(payee, c.Number), l.credit(c.From, c.Number))
 	if code == OK {
 		payment.returned += c.Number
 		l.move(c.To, -c.Number, 0)
@@ -319,7 +336,7 @@ func (l *Ledger) control(c Command) Code {
 	if code := cmp.Or(when(l.submitter != l.issuer, denied), when(a == nil, noAccount)); code != OK {
 		return code
 	}
-	if code := cmp.Or(when(a.Closed, closed), when(c.Op == OpClose && (a.Balance != 0 || a.Held != 0), notEmpty)); code != OK {
+	if code := cmp.Or(when(a.Closed, closed), holding(a, c.In), when(c.Op == OpClose && (a.Balance != 0 || a.Held != 0), notEmpty)); code != OK {
 		return code
 	}
 	l.touch(c.Account, func(a *record.Account) {

@@ -89,12 +89,12 @@ func (p *player) drawLine() spec.Command {
 		user, c = p.drawCommand()
 	}
 	p.mu.Lock()
-	earlier := anyOf(p.lines.any(), p.lines.any(), p.referenced.any().Command)
+	earlier := anyOf(p.lines.any(), p.lines.any(), p.referenced.any().Command, p.refused.any().Command)
 	p.mu.Unlock()
 	if earlier.Op != 0 && oneIn(2) {
 		c = earlier
 	}
-	c.Plain = false
+	c.Plain, c.After = false, 0
 	if oneIn(2) {
 		number := &spec.Reference{Text: fmt.Sprint(1 + rand.Uint32()), Date: spec.NoDate}
 		padded := number

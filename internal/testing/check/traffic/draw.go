@@ -40,6 +40,8 @@ func (r recent[T]) any() (item T) {
 
 func oneIn(n int) bool { return rand.IntN(n) == 0 }
 
+func anyAsset() string { return anyOf("EUR", "EUR", "EUR", "USD", "eur") }
+
 func laterAccount() uint64 { return unopened + rand.Uint64N(laterOpens) }
 
 func anyAccount() uint64 {
@@ -67,6 +69,8 @@ func (t *Traffic) drawLeg(user *User) spec.Leg {
 		leg.From = laterAccount()
 	case 2, 3:
 		leg.Payee = anyOf("alice", "bob", "alice", "bob", "no name")
+	case 4, 5:
+		leg.In = anyAsset()
 	}
 	return leg
 }
@@ -80,6 +84,10 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		return t.Admin, drawHuge()
 	case 1:
 		return t.drawClaim()
+	case 2, 3, 4, 5:
+		if s := t.refused.any(); s.user != nil {
+			return t.users[s.user.Name], drawRetry(s)
+		}
 	}
 	user := anyOf(t.Alice, t.Bob)
 	c := spec.Command{Op: spec.OpTransfer, Leg: t.drawLeg(user)}
@@ -114,6 +122,9 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		c = drawControl()
 		user = anyOf(t.Admin, t.Admin, t.Admin, t.Admin, user)
 	}
+	if c.Op != spec.OpOpen && oneIn(20) {
+		c.In = anyAsset()
+	}
 	if !c.Plain && !oneIn(3) {
 		date := time.Now().UnixMilli()
 		if oneIn(60) {
@@ -122,6 +133,12 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		c.Under = &spec.Reference{Text: fmt.Sprintf("Nº %x", rand.Uint64()), Date: date}
 	}
 	return user, c
+}
+
+// drawRetry tries a refused reference again, mostly for less. It names that refusal, which may not be the last, or another.
+func drawRetry(s sent) spec.Command {
+	s.After, s.Amount = anyOf(s.index, s.index, s.index, s.After, 0), anyOf(s.Amount, 1, 1)
+	return s.Command
 }
 
 // drawHuge pays or holds the most that one command may, or one more. What the vault is paid, it pays back in drawControl.
@@ -182,6 +199,7 @@ func drawControl() spec.Command {
 		spec.Command{Op: spec.OpReserve, Account: first, Last: first + anyOf[uint64](9, 9, 14), Name: anyOf("alice", "bob"), Flag: oneIn(2)},
 		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: anyOf[uint64](issuing, issuingEuros), To: anyAccount(), Amount: 20}},
 		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: vault, To: issuing, Amount: math.MaxInt64 / 3}},
+		spec.Command{Op: spec.OpDefine, Asset: anyOf("", anyAsset()), Decimals: anyOf[uint8](2, 2, 0, 19)},
 		spec.Command{Op: spec.OpNote, Name: "a note"},
 	)
 }
@@ -195,10 +213,16 @@ func (t *Traffic) anyBooked() sent {
 	return s
 }
 
-// note keeps a command that was booked, for later ones to refer to.
-func (t *Traffic) note(s sent) {
+// note keeps a command for later ones to refer to.
+func (t *Traffic) note(s sent, code spec.Code) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if code != spec.OK {
+		if s.Under != nil && code != spec.Duplicate {
+			t.refused.add(s, 10)
+		}
+		return
+	}
 	if s.Op == spec.OpHold {
 		t.holds.add(s, 8)
 	}

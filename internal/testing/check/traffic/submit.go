@@ -77,8 +77,8 @@ func (t *Traffic) submitOne(ctx context.Context) {
 		t.mu.Lock()
 		t.receipts.add(call, 300)
 		t.mu.Unlock()
-		if c, ok := spec.Decode(command.Data); ok && bytes.HasPrefix(e.Result, []byte{2, byte(spec.OK)}) {
-			t.note(sent{c, client, e.Index})
+		if c, ok := spec.Decode(command.Data); ok && len(e.Result) > 1 && e.Result[0] == 2 {
+			t.note(sent{c, client, e.Index}, spec.Code(e.Result[1]))
 		}
 	}
 }

@@ -49,6 +49,8 @@ const (
 	LedgerServiceGetHoldProcedure = "/tally.v1.LedgerService/GetHold"
 	// LedgerServiceGetMandateProcedure is the procedure name of the LedgerService's GetMandate RPC.
 	LedgerServiceGetMandateProcedure = "/tally.v1.LedgerService/GetMandate"
+	// LedgerServiceGetAssetProcedure is the procedure name of the LedgerService's GetAsset RPC.
+	LedgerServiceGetAssetProcedure = "/tally.v1.LedgerService/GetAsset"
 )
 
 var (
@@ -136,6 +138,13 @@ var (
 			Procedure:  LedgerServiceGetMandateProcedure,
 		}
 	})
+	ledgerServiceGetAssetSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("GetAsset"),
+			Procedure:  LedgerServiceGetAssetProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the tally.v1.LedgerService service.
@@ -165,6 +174,8 @@ type LedgerServiceClient interface {
 	GetHold(context.Context, *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error)
 	// GetMandate returns what is left of a mandate, to its holder and the account's owner.
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
+	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
+	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the tally.v1.LedgerService service. Multiple
@@ -220,6 +231,8 @@ type LedgerServiceHandler interface {
 	GetHold(context.Context, *tallyv1.GetHoldRequest) (*tallyv1.GetHoldResponse, error)
 	// GetMandate returns what is left of a mandate, to its holder and the account's owner.
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
+	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
+	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the tally.v1.LedgerService implementation on
@@ -239,6 +252,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceFindReferenceSpec(), Handler: adapter.findReference},
 		connect.Method{Spec: ledgerServiceGetHoldSpec(), Handler: adapter.getHold},
 		connect.Method{Spec: ledgerServiceGetMandateSpec(), Handler: adapter.getMandate},
+		connect.Method{Spec: ledgerServiceGetAssetSpec(), Handler: adapter.getAsset},
 	)
 }
 
@@ -306,6 +320,10 @@ func (UnimplementedLedgerServiceHandler) GetHold(context.Context, *tallyv1.GetHo
 
 func (UnimplementedLedgerServiceHandler) GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetMandate is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetAsset is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -403,6 +421,14 @@ func (c *ledgerServiceClient) GetHold(ctx context.Context, req *tallyv1.GetHoldR
 func (c *ledgerServiceClient) GetMandate(ctx context.Context, req *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error) {
 	var res tallyv1.GetMandateResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetMandateSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) GetAsset(ctx context.Context, req *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
+	var res tallyv1.GetAssetResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceGetAssetSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -544,6 +570,18 @@ func (h ledgerServiceHandler) getMandate(ctx context.Context, _ connect.Spec, st
 		return err
 	}
 	res, err := h.svc.GetMandate(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) getAsset(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.GetAssetRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.GetAsset(ctx, &req)
 	if err != nil {
 		return err
 	}
