@@ -336,3 +336,32 @@ func TestAReplayOfTheArchiveDoesNotReadTheDiskForEachEntry(t *testing.T) {
 		t.Errorf("with %d entries in the archive alone, it read its disk %d times", first, reads.Load())
 	}
 }
+
+func TestAVoterKeepsItsLogWhileItsGuardRefusesASnapshot(t *testing.T) {
+	w, objects := newWorld(t), newGated(t)
+	voters := w.voters(objects.retaining)
+	n := voters[2]
+	w.openAccounts(2)
+	w.agree(n)
+	n.cut(true)
+	held := n.View().Size
+	w.until("a voter lends a snapshot past its log", func() bool {
+		w.snapshotAfterPack(voters[:2]...)
+		return w.borrow(voters[0]) > held
+	})
+	refusal, hadState := errors.New("it has voted further"), n.SameState()
+	n.GuardJumps(func(uint64) error {
+		if hadState() {
+			t.Error("it could still vote when it was asked")
+		}
+		return refusal
+	})
+	if err := n.fetch(voters[0].address()); !errors.Is(err, refusal) || n.Store().First() > 0 || n.View().Size != held {
+		t.Fatalf("its log is from %d to %d: %v", n.Store().First(), n.View().Size, err)
+	}
+	testkit.Must(t, n.AwaitState(t.Context()))
+	n.GuardJumps(func(uint64) error { return nil })
+	if testkit.Must(t, n.fetch(voters[0].address())); n.Store().First() <= held {
+		t.Errorf("its log is from %d", n.Store().First())
+	}
+}

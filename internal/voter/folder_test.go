@@ -10,7 +10,6 @@ import (
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
 	"tally/internal/consensus/rollback"
-	"tally/internal/net/transport"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/mark/marktest"
@@ -37,15 +36,11 @@ func idleBlock(log *logtest.Log, slot verify.Slot, signer int) verify.Block {
 
 // voterBeforeItsCore has seat 0 and its key, an empty log, and a journal.
 func voterBeforeItsCore(t *testing.T, log *logtest.Log, journal []consensus.Record) *Voter {
-	return voterThatDials(t, log, journal, nil)
-}
-
-func voterThatDials(t *testing.T, log *logtest.Log, journal []consensus.Record, dial func(context.Context, string) (*transport.Conn, error)) *Voter {
 	dir, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	alarms, stored := alarm.NewBoard(logger), logtest.Must(store.Open(store.Options{Dir: dir, Genesis: log.Genesis}))
 	t.Cleanup(func() { testkit.Must(t, stored.Close()) })
 	r := logtest.Must(replica.Open(t.Context(), replica.Config{
-		Genesis: log.Genesis, Store: stored, FS: disk.OS{}, Dir: dir, Machine: ledger.Factory, MarkDir: marktest.Dir(t), Alarms: alarms, Logger: logger, Dial: dial,
+		Genesis: log.Genesis, Store: stored, FS: disk.OS{}, Dir: dir, Machine: ledger.Factory, MarkDir: marktest.Dir(t), Alarms: alarms, Logger: logger,
 	}))
 	t.Cleanup(func() { testkit.Must(t, r.Close()) })
 	for _, record := range journal {

@@ -38,7 +38,7 @@ func (v *Voter) Examine(certificates []verify.Certificate) (Examination, error) 
 	if s := v.session.Load(); s != nil {
 		e = s.examine(certificates)
 	} else if !waits {
-		return e, fmt.Errorf("%w: it cannot start voting until the other two have certified an entry", ErrUnavailable)
+		return e, fmt.Errorf("%w: it cannot start voting until it has a state, and after a snapshot until the other two have certified an entry", ErrUnavailable)
 	}
 	e.Keys, e.Notary, e.Elsewhere = v.keys.public(), v.Status().Notary, e.Elsewhere && !e.Proven
 	log, size := v.cfg.Replica.Store(), v.cfg.Replica.View().Size

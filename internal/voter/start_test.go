@@ -1,17 +1,12 @@
 package voter
 
 import (
-	"context"
 	"errors"
 	"math"
-	"net"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
-	"tally/internal/net/transport"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -50,24 +45,20 @@ func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
 	}
 }
 
-func TestASessionWhoseLogMovesToASnapshotGoesOnAndAsksForTheIDs(t *testing.T) {
+// Its last votes may be on no other disk than the lender's, and after a jump they cannot be replayed.
+func TestAVoterTakesNoSnapshotFromBeforeItsLastVote(t *testing.T) {
 	log := logtest.New("jump")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	var asked atomic.Bool
-	v := voterThatDials(t, log, nil, func(context.Context, string) (*transport.Conn, error) {
-		asked.Store(true)
-		cancel()
-		return nil, net.ErrClosed
+	run := logtest.Must(verify.NewRun(logtest.Entry(0), logtest.Entry(1), logtest.Entry(2)))
+	batch := consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes()))
+	batch.Boot, batch.Number = 1, 1
+	v := voterBeforeItsCore(t, log, []consensus.Record{
+		consensus.Decided{Value: consensus.Value{Now: logtest.Start, Closes: true, Next: consensus.Plan{Boots: [3]consensus.Boot{1, 3, 5}}}}, &batch,
+		consensus.Recorder{At: position.Position{Term: 1}, Step: 4, Vote: consensus.Proposal{Priority: math.MaxUint64, Value: consensus.Value{Now: logtest.Start, Cut: [3]uint64{1}}}},
+		consensus.Stamp{Cluster: log.Genesis.ID()},
 	})
-	s := &session{voter: v, store: v.cfg.Replica.Store()}
-	trust, _, err := verify.NewTrust(log.History()).Extend(log.Fill(8))
-	testkit.Must(t, err)
-	_, next, err := trust.Extend(log.Fill(1))
-	testkit.Must(t, err)
-	testkit.Must(t, s.store.Install(store.Anchor{Entries: trust.Frontier(), Results: trust.Frontier()}, nil))
-	testkit.Must(t, s.store.Append(next, nil, nil))
-	if err := s.keepIDs(ctx); err != nil || !asked.Load() {
-		t.Errorf("it has asked another voter: %v, and ends the session with: %v", asked.Load(), err)
+	for size, refused := range map[uint64]bool{1: true, 2: true, 3: false, 4: false} {
+		if err := v.refuseJump(size); (err != nil) != refused {
+			t.Errorf("having voted for 3 entries, it says of a snapshot at %d: %v", size, err)
+		}
 	}
 }

@@ -44,7 +44,7 @@ func (v *Voter) showUnstarted(records []consensus.Record, damaged bool) error {
 func (v *Voter) idleCore(view *replica.View, standing rollback.Standing, records []consensus.Record) (*consensus.Core, error) {
 	return consensus.New(consensus.Config{
 		Identity: v.identity, Standing: standing, Origin: v.origin, Keys: v.keys.public(), Trust: view.Trust, Order: view.Order,
-		IDs: func(int64, func(verify.ID, uint64)) error { return nil }, Rand: rand.New(rand.NewPCG(0, 0)), Timing: consensus.DefaultTiming(),
+		IDs: noIDs, Rand: rand.New(rand.NewPCG(0, 0)), Timing: consensus.DefaultTiming(),
 	}, records, v.clock())
 }
 
