@@ -36,7 +36,7 @@ func main() {
 	flag.Uint64Var(&run.First.Seed, "seed", 0, "the first schedule's seed (default: a fresh one)")
 	flag.StringVar(&run.First.Trap, "trap", "", "spring this trap of docs/checker.md (default: the seed draws one)")
 	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check; lies and lost writes need the build tag lab (default: build this checkout's)")
-	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "an earlier release's binary, from which each cluster is upgraded under faults")
+	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "the last release's binary, built with the tag lab, from which each cluster is upgraded under faults")
 	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")
 	flag.BoolVar(&run.Keep, "keep", false, "keep the schedules that pass too")
 	saved := flag.String("judge", "", "run nothing, and judge this saved record.json.gz again")

@@ -47,7 +47,7 @@ func (f *facts) dated(v *Verdict) {
 		}
 	}
 	for i, e := range f.Log {
-		if first := sent[f.leaves[i]]; e.Stamp != nil && first > f.Upgraded {
+		if first := sent[f.leaves[i]]; e.Stamp != nil && first > 0 {
 			early := first/1e6 - e.Stamp.TimeMs
 			v.that(early <= mostEarlyMs, "entry %d is dated %d ms before it was first sent, at %d ns", i, early, first)
 		}
@@ -120,7 +120,7 @@ func (f *facts) lookups(v *Verdict) {
 			v.of(c, inLog && c.Answer.Entry.Index == index, "%s was found at %d", c.Request.ID, c.Answer.Entry.Index)
 		case c.Answer.Final:
 			v.of(c, !inLog, "%s was never to be saved, and is at %d", c.Request.ID, index)
-		case !f.Retention || c.Start > f.Upgraded: // the last release said "not found" of what it had pruned
+		default:
 			v.of(c, !inLog || index >= c.Answer.Verified.Index, "%s was not found, and is at %d", c.Request.ID, index)
 		}
 	}

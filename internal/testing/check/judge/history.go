@@ -44,8 +44,7 @@ func (f *facts) neverShrinks(v *Verdict) {
 	for _, calls := range byLearner {
 		stated, certified := largestBefore(calls, func(c *record.Call) uint64 { return c.Answer.Verified.Index }), f.exposedBefore(calls)
 		for _, c := range calls {
-			// Released learners state an index for each kind of answer. What they have stated still binds this build.
-			v.of(c, c.Answer.Verified.Index >= stated(c.Start) || f.MetEarlier(c), "it went back from %d to %d", stated(c.Start), c.Answer.Verified.Index)
+			v.of(c, c.Answer.Verified.Index >= stated(c.Start), "it went back from %d to %d", stated(c.Start), c.Answer.Verified.Index)
 			if size := f.tails[c.Answer.Certificate].Size; c.Answer.Certificate != "" {
 				v.of(c, size >= certified(c.Start), "its certificate went back from %d to %d", certified(c.Start), size)
 			}

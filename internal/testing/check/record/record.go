@@ -109,23 +109,6 @@ func (r FileRun) Finished() bool {
 	return r.Exit == 0 || r.Exit == ExitRefused && strings.Contains(r.Said, "all its lines are paid")
 }
 
-// Install is the moment from which a node runs the earlier release, or this one.
-type Install struct {
-	Node    string
-	At      int64
-	Earlier bool
-}
-
-// MetEarlier reports whether the earlier release may have answered a call.
-func (r *Record) MetEarlier(c *Call) (met bool) {
-	for _, i := range r.Installs {
-		if i.Node == c.Node.Name && i.At <= c.End {
-			met = i.Earlier || met && i.At > c.Start
-		}
-	}
-	return met
-}
-
 // Record is one schedule. Its methods are safe for several goroutines.
 type Record struct {
 	Version     int
@@ -139,8 +122,6 @@ type Record struct {
 	FileRuns    []FileRun
 	Faults      map[string]int
 	Steps       map[string]int // that the operator took
-	Upgraded    int64          // calls that began before this may have met the earlier release
-	Installs    []Install      // in order, if the cluster began on the earlier release
 	Disaster    *Disaster
 	Returns     []Return
 	Story       []string      // what was done to the nodes

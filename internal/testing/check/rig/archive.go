@@ -40,7 +40,7 @@ func (s step) archiveDown() bool {
 
 // archiveEmptied is a mount point with nothing mounted. What a node saves there is hidden when the volume returns.
 func (s step) archiveEmptied() bool {
-	return s.upgraded.Load() && s.harmArchive(func() (func() error, error) {
+	return s.harmArchive(func() (func() error, error) {
 		s.emptied.Store(math.MaxInt64)
 		undo := func() error {
 			defer func() { s.emptied.Store(time.Now().UnixMilli()) }()
@@ -53,7 +53,7 @@ func (s step) archiveEmptied() bool {
 // archiveDamaged spoils or deletes a part or head of any pack, and later puts it back from a copy.
 func (s step) archiveDamaged() bool {
 	objects := s.packObjects("[0-9]*")
-	return s.upgraded.Load() && len(objects) > 0 && s.harmArchive(func() (func() error, error) {
+	return len(objects) > 0 && s.harmArchive(func() (func() error, error) {
 		path := objects[s.random.IntN(len(objects))]
 		whole, err := s.spoil(path)
 		return func() error { return s.putObject(path, whole) }, err
@@ -92,10 +92,6 @@ func (r *Rig) putObject(path string, content []byte) error {
 // The check that it returns must hold once they have.
 func (r *Rig) SpoilFirstPack(ctx context.Context) (mended func() error, err error) {
 	const first = "00000000000000000000"
-	nothingOwed := func() error { return nil }
-	if !r.upgraded.Load() {
-		return nothingOwed, nil
-	}
 	for len(r.packObjects(first+".head")) == 0 {
 		if sleep(ctx, 100*time.Millisecond); ctx.Err() != nil {
 			return nil, fmt.Errorf("nothing was saved to the archive: %w", ctx.Err())
@@ -113,7 +109,7 @@ func (r *Rig) SpoilFirstPack(ctx context.Context) (mended func() error, err erro
 		status, err := r.status(ctx, n)
 		return err != nil || status.Storage.FirstIndex > 0
 	}) {
-		return nothingOwed, r.putObject(path, whole)
+		return func() error { return nil }, r.putObject(path, whole)
 	}
 	s.begin()
 	return func() error {

@@ -143,7 +143,7 @@ func refused(err error) bool { return says(err, riskFlag) && !says(err, "another
 func (s step) rollBack(n *node, loss record.Return) *record.Return {
 	s.must(copyTree(n.data(), n.copyDir))
 	s.record.Tell("%s goes back to its copy", n.Name)
-	if s.random.IntN(3) == 0 && !n.earlier.Load() { // the earlier build trusts a copy of its mark, and says so
+	if s.random.IntN(3) == 0 {
 		s.record.Tell("%s gets its old marks too", n.Name)
 		_ = copyTree(n.marks, n.copyDir+"-marks") // with none it is a reboot
 	}

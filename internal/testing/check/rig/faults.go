@@ -38,7 +38,7 @@ func (s step) reboot(n *node) {
 
 // cutPower is a reboot that also loses or tears what the node had not synced.
 func (s step) cutPower(n *node) {
-	if s.hasSwitches(n) {
+	if s.labBuild {
 		loss, err := n.disk.PowerCut(n.data(), s.random)
 		s.record.Tell("%s loses %+v", n.Name, loss)
 		s.must(err)
@@ -114,7 +114,7 @@ func (s step) delaySyncs(n *node) bool {
 		return false
 	}
 	defer release(n)
-	if !s.hasSwitches(n) {
+	if !s.labBuild {
 		return false
 	}
 	s.begin(n)
@@ -126,7 +126,7 @@ func (s step) delaySyncs(n *node) bool {
 
 // lie has some or all learners alter, cut short, replay and forge what they relay. Other faults may hit them meanwhile.
 func (s step) lie() bool {
-	if !s.labBuild || s.mixed.Load() {
+	if !s.labBuild {
 		return false
 	}
 	liars := s.shuffled(s.ofRole(true))
@@ -153,13 +153,13 @@ func (s step) lie() bool {
 func (s step) revive(machines []*node) bool {
 	machines = slices.DeleteFunc(machines, func(n *node) bool { return !n.busy.TryLock() })
 	defer release(machines...)
-	if len(machines) == 0 || !s.upgraded.Load() {
+	if len(machines) == 0 {
 		return false
 	}
 	s.hold += time.Second
 	s.begin(machines...)
 	for _, n := range machines {
-		s.setBuild(n, s.plan.Binary)
+		s.setBuild(n, s.release())
 		switch how := s.random.IntN(4); {
 		case how == 0:
 			s.harmDisk(n, step.wipe)

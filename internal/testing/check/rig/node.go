@@ -51,9 +51,6 @@ type node struct {
 func (n *node) data() string    { return filepath.Join(n.folder, "data") }
 func (n *node) lieFile() string { return filepath.Join(n.folder, "lie") }
 
-// hasSwitches reports whether the node runs a build that can lie, and whose unsynced writes can be undone.
-func (r *Rig) hasSwitches(n *node) bool { return r.labBuild && !n.earlier.Load() }
-
 func (r *Rig) start(n *node) {
 	args := []string{"voter", "--config", n.folder}
 	if n.Learner {
@@ -63,7 +60,7 @@ func (r *Rig) start(n *node) {
 	}
 	if n.Owner != "" {
 		args = r.branchArguments(n)
-	} else if r.hasSwitches(n) {
+	} else if r.labBuild {
 		args = append(args, "--lab-disk", n.disk.Dir, "--lab-lie", n.lieFile())
 	}
 	n.service.Args, n.up = args, true

@@ -13,6 +13,10 @@ import (
 // firstNotary is the number of the first notary's address, and lies past those of all voters that a schedule can have.
 const firstNotary = 200
 
+func (r *Rig) hasNotaries() bool {
+	return r.plan.Notaries || r.plan.Earlier != "" && r.upgraded.Load()
+}
+
 func (r *Rig) nextNotary(name string, ahead int) record.Target {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -21,7 +25,7 @@ func (r *Rig) nextNotary(name string, ahead int) record.Target {
 
 // planNotaries returns the notaries that a command is to make for some new voters, and its flags for that.
 func (r *Rig) planNotaries(voters []string) (notaries []record.Target, flags []string) {
-	if !r.plan.Notaries {
+	if !r.hasNotaries() {
 		return nil, []string{"--no-notaries"}
 	}
 	for i, voter := range voters {
@@ -64,8 +68,8 @@ func (s step) issueNotary(place int) (record.Target, bool) {
 
 // installNotaries starts those that an upgrade is to give the voters, and returns the flags of its last command.
 func (s step) installNotaries() (flags []string) {
-	if !s.plan.Notaries {
-		return []string{"--no-notaries"}
+	if s.plan.Notaries {
+		return nil
 	}
 	for place := range 3 {
 		target, _ := s.issueNotary(place) // A failure has failed the schedule.
@@ -95,7 +99,7 @@ func (r *Rig) switchOff(n *node) {
 
 // joinNotary moves the notary of the seat that has survived a disaster, if any has, to the successor.
 func (r *Rig) joinNotary(ctx context.Context, place int) error {
-	if !r.plan.Notaries || place < 0 {
+	if !r.hasNotaries() || place < 0 {
 		return nil
 	}
 	n := r.notaryOf(place)

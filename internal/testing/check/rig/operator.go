@@ -62,7 +62,7 @@ func (r *Rig) amidLoss(ctx context.Context) bool {
 			return false
 		}
 		status, err := r.status(ctx, n)
-		if err != nil || n == bereft && r.upgraded.Load() && !strings.Contains(fmt.Sprint(status.Alarms), "do not go on by themselves") {
+		if err != nil || n == bereft && !strings.Contains(fmt.Sprint(status.Alarms), "do not go on by themselves") {
 			return false
 		}
 		return len(status.Voter.Key) > 0 && status.Voter.Notary.Problem == "" && !status.Voter.Notary.Vouches
@@ -248,7 +248,7 @@ func (r *Rig) Age(ctx context.Context, pruned func()) error {
 	return ctx.Err()
 }
 
-// HasBatches is false until an upgrade is finished.
+// HasBatches is false until an upgrade is finished, since this build's tally bulk needs that.
 func (r *Rig) HasBatches() bool { return r.upgraded.Load() }
 
 // LowerBatchBounds makes the ledger forget payments within seconds. No name is cut below 21 blocks of closed batches, so the clerk's last two files and a copy stay.

@@ -44,7 +44,7 @@ func (s step) tellLearners(outgoing, newcomer *node) {
 
 // outlivePeers replaces two voters and then wipes the third, whose settings now name no voter that runs.
 func (s step) outlivePeers() bool {
-	if !s.upgraded.Load() || !s.loss.TryLock() {
+	if !s.loss.TryLock() {
 		return false
 	}
 	defer s.loss.Unlock()

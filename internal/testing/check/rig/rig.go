@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -34,7 +33,7 @@ const retain, firstVotersRetain = "1MiB", "4MiB"
 // Binaries is the builds of tally that a cluster runs.
 type Binaries struct {
 	Binary string
-	// Earlier, unless it is empty, makes the cluster and runs it until a rolling upgrade.
+	// Earlier, unless it is empty, is the last release. It makes the cluster and runs it until a rolling upgrade.
 	Earlier string
 }
 
@@ -44,7 +43,7 @@ type Plan struct {
 	// Packets gives each node a network namespace, so that voters talk over UDP and packets can be lost.
 	// Otherwise nodes talk over TCP, through a proxy.
 	Packets bool
-	// Notaries gives each voter one: from the start, or at the end of an upgrade.
+	// Notaries gives each voter one from the start. An upgrade gives them to a cluster that has none.
 	Notaries bool
 	// Runs has the ledger keep old references on the voters' disks, where it would otherwise forget them within seconds.
 	Runs bool
@@ -56,7 +55,7 @@ type Rig struct {
 	Admin *record.Client
 
 	plan            Plan
-	labBuild        bool
+	labBuild        bool // every build can lie, and have its unsynced writes undone
 	loopback, marks string
 	record          *record.Record
 	network         *network.Network
@@ -73,7 +72,6 @@ type Rig struct {
 	word       sync.Mutex           // held while the operator decides on a resume
 	stopped    atomic.Bool          // two voters have lost data, so the operator has no true word to give
 	absent     atomic.Pointer[node] // a voter that stays down until the other two vote
-	mixed      atomic.Bool          // a node may run the earlier build
 	rolling    atomic.Bool          // the operator has unpacked the new release
 	upgraded   atomic.Bool          // the switch to this build's rules is made
 	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
@@ -91,12 +89,8 @@ type Rig struct {
 // Start makes a cluster in dir and starts its nodes.
 func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig, error) {
 	r := &Rig{Dir: dir, plan: plan, record: rec, census: census{saved: receipts{}, due: make(chan string, 1)}}
-	r.mixed.Store(plan.Earlier != "")
 	r.rolling.Store(plan.Earlier == "")
 	r.upgraded.Store(plan.Earlier == "")
-	if plan.Earlier != "" {
-		rec.Upgraded = math.MaxInt64
-	}
 	ctx, r.stop = context.WithCancel(ctx)
 	if err := r.create(ctx); err != nil {
 		r.Close()
@@ -117,11 +111,14 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 }
 
 func (r *Rig) create(ctx context.Context) (err error) {
-	build, err := buildinfo.ReadFile(r.plan.Binary)
-	if err != nil {
-		return err
+	r.labBuild = true
+	for _, binary := range []string{r.plan.Binary, r.release()} {
+		build, err := buildinfo.ReadFile(binary)
+		if err != nil {
+			return err
+		}
+		r.labBuild = r.labBuild && slices.Contains(build.Settings, debug.BuildSetting{Key: "-tags", Value: "lab"})
 	}
-	r.labBuild = slices.Contains(build.Settings, debug.BuildSetting{Key: "-tags", Value: "lab"})
 	if err := r.openNetwork(); err != nil {
 		return err
 	}
@@ -130,15 +127,9 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	}
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
 	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory", "--client", record.Clerk}
-	var notaries []record.Target
-	if r.plan.Earlier == "" {
-		var flags []string
-		notaries, flags = r.planNotaries(names[:3])
-		args = append(args, flags...)
-		r.unattended.Store(r.plan.Notaries)
-	} else if r.tally(ctx, "init", "--no-notaries", "--help") == nil { // A release that has notaries must be told to go without.
-		args = append(args, "--no-notaries")
-	}
+	notaries, flags := r.planNotaries(names[:3])
+	args = append(args, flags...)
+	r.unattended.Store(r.plan.Notaries)
 	for i, name := range names {
 		role := "--learner"
 		if i < 3 {
@@ -203,7 +194,7 @@ func (r *Rig) add(target record.Target, place int) (*node, error) {
 	learns := r.Admin != nil && place == 1 && r.record.Disaster == nil
 	if n.prunes = r.record.Retention && !learns; n.prunes {
 		settings["archive"], settings["retain"] = r.bank("archive"), retain
-		if r.Admin == nil && !n.Learner && r.plan.Earlier == "" {
+		if r.Admin == nil && !n.Learner {
 			settings["retain"] = firstVotersRetain
 		}
 	}

@@ -23,12 +23,10 @@ var traps = []trap{
 	{"read-errors", func(r *Rig) bool { return r.labBuild }, step.passingReadErrors},
 	{"rot", func(r *Rig) bool { return r.labBuild && !r.record.Retention }, step.rotUnderCaches},
 	{"give-up", func(r *Rig) bool { return r.record.Retention }, step.giveUpALastCopy},
-	{"crossed-notaries", hasNotaries, step.crossNotaries},
-	{"late-network", hasNotaries, step.lateNetwork},
-	{"old-notaries", hasNotaries, step.oldNotariesReturn},
+	{"crossed-notaries", (*Rig).hasNotaries, step.crossNotaries},
+	{"late-network", (*Rig).hasNotaries, step.lateNetwork},
+	{"old-notaries", (*Rig).hasNotaries, step.oldNotariesReturn},
 }
-
-func hasNotaries(r *Rig) bool { return r.plan.Notaries }
 
 // Trap springs the trap of that name, or else one that the seed draws. The cluster is whole again afterwards, but may not yet be healthy.
 func (r *Rig) Trap(ctx context.Context, name string, users Users) error {
@@ -44,7 +42,7 @@ func (r *Rig) Trap(ctx context.Context, name string, users Users) error {
 
 // TrapSuccessor restores the voters of a successor with notaries to their first day.
 func (r *Rig) TrapSuccessor(ctx context.Context, users Users) error {
-	if !hasNotaries(r) {
+	if !r.hasNotaries() {
 		return nil
 	}
 	return r.newStep(ctx, 12, "").spring(trap{name: firstDay, spring: step.backToTheFirstDay}, users)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"tally/internal/testing/check/record"
 )
 
 func (r *Rig) earlierVoters() []*node {
@@ -18,20 +16,18 @@ func (r *Rig) roll(ctx context.Context, length time.Duration) {
 	s := r.newStep(ctx, 6, "upgrade")
 	s.hold = length / 10
 	r.rolling.Store(true)
-	for _, n := range s.shuffled(r.present()) {
+	for _, n := range s.shuffled(slices.Concat(r.present(), r.presentNotaries())) {
 		s.install(n, r.plan.Binary)
 		if s.random.IntN(4) == 0 {
 			s.goBack(n)
 		}
 	}
 	s.goBack(s.pick())
-	r.mixed.Store(false)
 	r.loss.Lock() // Each voter in turn takes a new key under its notary.
 	defer r.loss.Unlock()
 	if r.insist(ctx, append([]string{"upgrade", "finish"}, s.installNotaries()...)...) == nil {
-		r.unattended.Store(r.plan.Notaries)
+		r.unattended.Store(true)
 		r.record.Step("upgrade finish")
-		r.record.Update(func() { r.record.Upgraded = record.Now() })
 		r.upgraded.Store(true)
 	}
 }
@@ -55,7 +51,10 @@ func (s step) install(n *node, binary string) {
 		s.restartWith(n, binary)
 	}
 	release(n)
-	if !n.Learner {
+	switch {
+	case n.notary:
+		s.awaitVouched(n.place)
+	case !n.Learner:
 		s.awaitReturn(n, nil)
 	}
 }
@@ -65,16 +64,10 @@ func (s step) restartWith(n *node, binary string) {
 	s.terminate(n)
 	s.setBuild(n, binary)
 	s.must(n.disk.Reset())
-	n.shake() // a build may not trust the other's mark
 	s.start(n)
 }
 
 func (r *Rig) setBuild(n *node, binary string) {
 	n.service.Program = binary
 	n.earlier.Store(binary != r.plan.Binary)
-	if r.plan.Earlier != "" {
-		r.record.Update(func() {
-			r.record.Installs = append(r.record.Installs, record.Install{Node: n.Name, At: record.Now(), Earlier: binary != r.plan.Binary})
-		})
-	}
 }

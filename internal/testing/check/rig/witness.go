@@ -41,7 +41,7 @@ func (r *Rig) watchLearners(ctx context.Context) {
 func (r *Rig) sight(ctx context.Context, n *node) {
 	seen := &sighting{time.Now(), n.harms.Load()}
 	for range 3 {
-		if n.earlier.Load() || r.Admin.Call(ctx, time.Second, n.Target, record.GetCertificate, record.Request{Freshness: record.Freshness{Barrier: true}}).Err() != nil {
+		if r.Admin.Call(ctx, time.Second, n.Target, record.GetCertificate, record.Request{Freshness: record.Freshness{Barrier: true}}).Err() != nil {
 			return
 		}
 	}
