@@ -27,7 +27,8 @@ var pin = flag.String("pin", "", "write what this build stores to a new zip `fil
 // Each file in testdata holds what one version wrote. Every later version must read them all,
 // and replay them to the same results and state hashes. The log in v2-9bca2f6.zip also holds commands
 // that version 3 of the ledger decides in another way: a file's later rounds, a line past its file's end,
-// and legs that fail both a debit and a credit. The one in v4-e0dc65d7.zip has notaries and an open batch.
+// and legs that fail both a debit and a credit. The one in v4-e0dc65d7.zip has notaries and an open batch,
+// and so has that in v5-8b2565ed.zip, which also lists its keys.
 func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 	if *pin != "" {
 		writePinned(t, *pin)
