@@ -8,8 +8,8 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// busyRate, in bytes a second, is what a backup slows to on a busy machine. At four times the reference load it still gains on retention.
-const busyRate = 192 << 20
+// busyRate, in bytes a second, is what a backup slows to on a busy machine. At three times the reference load it still gains on retention.
+const busyRate = 128 << 20
 
 // pace lets a backup run freely while spans take their usual time. They take longer when they
 // queue for the node's disk or its processors, which is when the node waits for the backup too.

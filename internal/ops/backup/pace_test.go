@@ -7,7 +7,7 @@ import (
 
 func TestABackupSlowsOnlyOnABusyMachine(t *testing.T) {
 	t.Parallel()
-	const usual, slowed, atBusyRate = time.Millisecond, 4 * time.Millisecond, spanBytes * time.Second / busyRate
+	const usual, slowed, atBusyRate = time.Millisecond, 5 * time.Millisecond, spanBytes * time.Second / busyRate
 	p := newPace()
 	for _, step := range []struct {
 		name          string
