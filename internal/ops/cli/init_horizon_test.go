@@ -13,8 +13,8 @@ func TestInitRefusesAHorizonThatFillsTheIDWindow(t *testing.T) {
 		refusal string
 	}{
 		{10 * time.Minute, targetRate, ""},
-		{35 * time.Minute, targetRate, "use up in 34m57s"},
-		{time.Hour, targetRate, "never pass 23301 a second"},
+		{11 * time.Minute, targetRate, "use up in 10m29s"},
+		{time.Hour, targetRate, "never pass 6990 a second"},
 		{time.Hour, 6990, ""},
 		{time.Hour, 0, "--rate"},
 		{0, targetRate, "--horizon"},
