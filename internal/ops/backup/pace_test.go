@@ -27,7 +27,7 @@ func TestABackupSlowsOnlyOnABusyMachine(t *testing.T) {
 		if step.slows {
 			want = (atBusyRate - step.took).Truncate(time.Millisecond)
 		}
-		if rest != want {
+		if rest != want || step.slows && rest == 0 {
 			t.Errorf("when %s, it rests for %v, not %v", step.name, rest, want)
 		}
 	}
