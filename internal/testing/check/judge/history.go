@@ -33,15 +33,19 @@ func (f *facts) oneEntry(v *Verdict) {
 	}
 }
 
-func (f *facts) neverShrinks(v *Verdict) {
-	f.branchesNeverShrink(v)
+func (f *facts) learnersReads() map[string][]*record.Call {
 	byLearner := map[string][]*record.Call{}
 	for _, c := range f.reads {
 		if c.Node.Learner {
 			byLearner[c.Node.Name] = append(byLearner[c.Node.Name], c)
 		}
 	}
-	for _, calls := range byLearner {
+	return byLearner
+}
+
+func (f *facts) neverShrinks(v *Verdict) {
+	f.branchesNeverShrink(v)
+	for _, calls := range f.learnersReads() {
 		stated, certified := largestBefore(calls, func(c *record.Call) uint64 { return c.Answer.Verified.Index }), f.exposedBefore(calls)
 		for _, c := range calls {
 			v.of(c, c.Answer.Verified.Index >= stated(c.Start), "it went back from %d to %d", stated(c.Start), c.Answer.Verified.Index)

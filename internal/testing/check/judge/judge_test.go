@@ -3,9 +3,11 @@ package judge
 import (
 	"cmp"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tally/internal/testing/check/record"
 	"tally/internal/testing/check/spec"
@@ -463,5 +465,37 @@ func TestALearnerThatIsNotCutOffHasNoExcuseForALaterCertificate(t *testing.T) {
 	var v Verdict
 	if f.fitsIndex(&v); planted == 0 || v.Violations != planted {
 		t.Errorf("it finds %d of %d", v.Violations, planted)
+	}
+}
+
+func TestALaterCertificateIsExcusedOnlyIfTheLearnersOtherAnswersBearItOut(t *testing.T) {
+	const second = int64(time.Second)
+	answer := func(index uint64, certificate string, end int64) *record.Call {
+		c := &record.Call{Method: record.GetCertificate, Node: record.Target{Name: "l", Learner: true}, End: end, Answer: &record.Answer{}}
+		c.Answer.Certificate, c.Answer.Verified.Index = certificate, index
+		return c
+	}
+	for name, c := range map[string]struct {
+		end        int64
+		other      *record.Call
+		violations int
+	}{
+		"the block stays unconfirmed":  {second, answer(20, "20", 2*second), 0},
+		"it has not waited":            {second / 4, answer(20, "20", 2*second), 1},
+		"it has a fitting certificate": {second, answer(10, "10", 2*second), 1},
+		"it has a nearer certificate":  {second, answer(15, "15", 2*second), 1},
+		"it was not cut off":           {second, answer(20, "20", second/4), 1},
+	} {
+		f := load(t).facts()
+		for _, size := range []uint64{10, 15, 20} {
+			tail := f.tails[""]
+			tail.Size = size
+			f.tails[fmt.Sprint(size)] = tail
+		}
+		f.reads, f.unattested = []*record.Call{answer(10, "20", c.end), c.other}, 0
+		var v Verdict
+		if f.fitsIndex(&v); v.Violations != c.violations {
+			t.Errorf("%s: %+v", name, v)
+		}
 	}
 }

@@ -20,16 +20,31 @@ func (f *facts) ofConfirmedState(c *record.Call) bool {
 		c.Answer.Verified.Index > f.unattested
 }
 
+// cutOffInsideABlock tells the answers of a learner whose confirmed state ends inside a block, and so has no certificate.
+// It gives its log under that block's, once it has waited for the block's attestation in vain. Its other answers must bear that out.
+func (f *facts) cutOffInsideABlock() func(*record.Call) bool {
+	certified, stated := map[string][]uint64{}, map[string]func(int64) uint64{}
+	for name, calls := range f.learnersReads() {
+		for _, c := range calls {
+			certified[name] = append(certified[name], f.tails[c.Answer.Certificate].Size)
+		}
+		slices.Sort(certified[name])
+		stated[name] = largestBefore(calls, func(c *record.Call) uint64 { return c.Answer.Verified.Index })
+	}
+	return func(c *record.Call) bool {
+		index, tail := c.Answer.Verified.Index, f.tails[c.Answer.Certificate]
+		if !c.Node.Learner || index <= f.unattested || tail.Size <= index {
+			return false
+		}
+		nearest, _ := slices.BinarySearch(certified[c.Node.Name], index)
+		overdue := time.UnixMilli(tail.Time).Add(attestationOverdue).UnixNano()
+		return certified[c.Node.Name][nearest] == tail.Size && c.End >= overdue && stated[c.Node.Name](overdue) < tail.Size
+	}
+}
+
 // fitsIndex demands that an answer's certificate is for its verified index, and that it holds an entry exactly if that is below it.
 func (f *facts) fitsIndex(v *Verdict) {
-	type certifiedAt struct {
-		node string
-		size uint64
-	}
-	shown := map[certifiedAt]bool{}
-	for _, c := range f.reads {
-		shown[certifiedAt{c.Node.Name, f.tails[c.Answer.Certificate].Size}] = true
-	}
+	cutOff := f.cutOffInsideABlock()
 	for _, c := range f.reads {
 		at := c.Answer.Verified
 		fits := !slices.ContainsFunc(entriesOf(c), func(e record.Entry) bool { return e.Index >= at.Index })
@@ -38,11 +53,7 @@ func (f *facts) fitsIndex(v *Verdict) {
 			exact := tail.Size == at.Index && tail.Time == at.LogTimeMs
 			// A proved history may have a later certificate only if its state ends inside a block.
 			covers := tail.Size > at.Index || tail.Size == at.Index && !c.Request.ProveResults
-			// A learner that is cut off there gives its log under the next certificate too, but only if it has none that fits.
-			// It must first have waited for that block's attestation.
-			waited := time.Unix(0, c.End).Sub(time.UnixMilli(tail.Time)) >= attestationOverdue
-			lacks := c.Node.Learner && waited && tail.Size > at.Index && at.Index > f.unattested && !shown[certifiedAt{c.Node.Name, at.Index}]
-			fits = fits && (exact || (f.ofConfirmedState(c) || lacks) && covers && tail.Time >= at.LogTimeMs)
+			fits = fits && (exact || (f.ofConfirmedState(c) || cutOff(c)) && covers && tail.Time >= at.LogTimeMs)
 		}
 		if e := c.Answer.Entry; c.Method == record.GetEntry || c.Method == record.ProveResult {
 			fits = fits && (e == nil && c.Request.Index >= at.Index || e != nil && e.Index == c.Request.Index)
