@@ -471,8 +471,8 @@ func TestALearnerThatIsNotCutOffHasNoExcuseForALaterCertificate(t *testing.T) {
 func TestALaterCertificateIsExcusedOnlyIfTheLearnersOtherAnswersBearItOut(t *testing.T) {
 	const second = int64(time.Second)
 	answer := func(index uint64, certificate string, end int64) *record.Call {
-		c := &record.Call{Method: record.GetCertificate, Node: record.Target{Name: "l", Learner: true}, End: end, Answer: &record.Answer{}}
-		c.Answer.Certificate, c.Answer.Verified.Index = certificate, index
+		c := &record.Call{Method: record.GetCertificate, Node: record.Target{Name: "l", Learner: true}, End: end}
+		c.Answer.Certificate, c.Answer.Verified = certificate, &record.Verified{Index: index}
 		return c
 	}
 	for name, c := range map[string]struct {

@@ -73,6 +73,7 @@ type Rig struct {
 	stopped    atomic.Bool          // two voters have lost data, so the operator has no true word to give
 	absent     atomic.Pointer[node] // a voter that stays down until the other two vote
 	rolling    atomic.Bool          // the operator has unpacked the new release
+	rolled     atomic.Bool          // every node runs it
 	upgraded   atomic.Bool          // the switch to this build's rules is made
 	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
 	files      atomic.Int64         // that the clerk has sent

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -10,11 +11,14 @@ func (r *Rig) earlierVoters() []*node {
 	return slices.DeleteFunc(r.ofRole(false), func(n *node) bool { return !n.earlier.Load() })
 }
 
-// roll follows the runbook "A rolling upgrade" while other faults go on, for about half of their length.
+// returnLimit is how long a node may take to be back with another build.
+const returnLimit = time.Minute
+
+// Roll follows the runbook "A rolling upgrade" up to its last command, which the next Harm gives. It pauses for up to pause before each node.
 // One node in four goes back once before it stays, and one more does when all have been upgraded.
-func (r *Rig) roll(ctx context.Context, length time.Duration) {
+func (r *Rig) Roll(ctx context.Context, pause time.Duration) {
 	s := r.newStep(ctx, 6, "upgrade")
-	s.hold = length / 10
+	s.hold = pause
 	r.rolling.Store(true)
 	for _, n := range s.shuffled(slices.Concat(r.present(), r.presentNotaries())) {
 		s.install(n, r.plan.Binary)
@@ -23,6 +27,11 @@ func (r *Rig) roll(ctx context.Context, length time.Duration) {
 		}
 	}
 	s.goBack(s.pick())
+	r.rolled.Store(true)
+}
+
+func (r *Rig) finishUpgrade(ctx context.Context) {
+	s := r.newStep(ctx, 8, "upgrade")
 	r.loss.Lock() // Each voter in turn takes a new key under its notary.
 	defer r.loss.Unlock()
 	if r.insist(ctx, append([]string{"upgrade", "finish"}, s.installNotaries()...)...) == nil {
@@ -51,11 +60,18 @@ func (s step) install(n *node, binary string) {
 		s.restartWith(n, binary)
 	}
 	release(n)
+	whole := s.ctx
+	var cancel context.CancelFunc
+	s.ctx, cancel = context.WithTimeout(whole, returnLimit)
+	defer cancel()
 	switch {
 	case n.notary:
 		s.awaitVouched(n.place)
 	case !n.Learner:
 		s.awaitReturn(n, nil)
+	}
+	if s.ctx.Err() != nil && whole.Err() == nil {
+		s.must(fmt.Errorf("%s was not back %v after its %s", n.Name, returnLimit, s.kind))
 	}
 }
 
