@@ -26,7 +26,7 @@ The hardest case was a bottleneck that works in batches, as a disk or a starved 
 - **That a rise which does not pay at once shows a slower bottleneck.** The gain comes a round late, so the reference fell again and again: 63% in place of 79. It is now lowered only once the open size has been tried, or the latency is back at that of the first measurement.
 - **That a round may end at its first late answer.** The rest of that block then counted for the next, longer round, so rates seemed low and demand high.
 - **That a lane at its limit always meets a queue.** Links hold it back first, so it never counted as overloaded. The model now has such links.
-- **That lateness which merely stands deserves a cut.** It is what a starved host looks like. The price: senders that keep under 4 MiB in a lane are never held back, and delay others by that much.
+- **That lateness which merely stands deserves a cut.** It is what a starved host looks like. The price: senders that keep under 4 MiB in a lane are held back only once they [swamp it](#a-lane-that-is-swamped).
 
 ## Measured
 | | before | after |
@@ -57,6 +57,26 @@ but a real voter does not see its clients' queues: it then held just under 4 MiB
 On real processes, on a busy host and not in turn: `capped-links` saved 24,700 and 18,700 in its first two seconds before, and 27,200 and 24,300 with all but the judging of spells that widen (one run each).
 That build still had waits of over 7 s for admission in `capped-disks`. With the whole change, p99 there was normal in the second that starts 1 s after the overload in one run,
 and a second later in the other, as in the one run before the change. `busy-host` and the far voters were checked again only in the model.
+
+## A lane that is swamped
+Two tests of the first window failed on this one. With a backlog that took 80 s to drain on a slow way, the lane held 3 to 7 s of commands, where the first window held under 2.
+And a sender that kept 3 MiB in a slow lane was never held back. Light callers wait behind all of that. A trace of the model showed three causes:
+
+- A backlog that drains never closed the window, however long it took.
+- A stall of 2 s passed for a longer way, and the base stayed at 2.4 s.
+- On an uneven way a spell's rate is off by a quarter. One lucky spell set the rate to keep, at 1.3 times the capacity, and the extra delay then grew to 3.2 s in pursuit of it.
+
+A lane whose quickest command is 300 ms over the base is now *swamped*. That is never taken for a longer way. The window closes on trial, at the rate of a whole window's worth of answers.
+Beyond 600 ms of delay it widens only to keep 75% of that rate, and a drain is left alone for 10 s at most.
+
+| the model, 8 seeds: the last commands' time in the lane | bound | before (seed 0) | closing when swamped, at 1 s | with the other two rules | at 300 ms |
+|---|---|---|---|---|---|
+| a way of 40 to 50 ms | 150 ms | 124 ms | 197 ms (seed 0) | 81 to 92 ms | 81 to 92 ms |
+| 100 to 600 ms | 1.8 s | over 2.5 s | over 2.5 s (seed 0) | 1.1 to 2.1 s | 0.8 to 1.5 s |
+| 300 to 340 ms | 1.02 s | over 2.5 s | under 0.75 s (seed 0) | 0.5 to 0.9 s | 0.5 to 0.8 s |
+
+All of the capacity is still used, and at least 88% of it on a way of 1.5 s. Raising the rate to keep only after a lasting surplus gained nothing, and slowed the drain after an overload of the disks.
+A test that demanded that the 3 MiB sender is never refused contradicts the first window's test on the very same load, so it went. Its sender offers more as the lane gets quicker, so a shorter queue must refuse some.
 
 ## Not solved
 - `capped-disks` still does not always recover within a second. In the traced slow run, one lane's extra delay rose to 307 ms and its window to 11 MB, and its credit with that. A disk's blocks make single rounds' rates swing from 3 to 120 MB/s.

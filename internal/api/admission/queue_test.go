@@ -225,6 +225,32 @@ func TestALastingOverloadCutsTheCreditUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var l lane
 		q := New(l.submit, func(bool) bool { return false }, nil)
+		u := open(t, q, "flood")
+		u.send(50, 16<<10)
+		l.answerAll()
+		credit := u.Credit()
+		for range 20 {
+			u.send(200, 16<<10)
+			time.Sleep(time.Duration(len(l.given())) * 2 * ms) // 500 commands a second
+			l.answerAll()
+		}
+		if u.count(voter.ErrFull) == 0 || u.Credit() > credit/2 {
+			t.Errorf("%d commands were refused, and the credit is %d of %d", u.count(voter.ErrFull), u.Credit(), credit)
+		}
+		for len(l.answerAll()) > 0 {
+			continue
+		}
+		time.Sleep(200 * ms)
+		if u.Credit() < credit*9/10 {
+			t.Errorf("afterwards the credit is %d of %d", u.Credit(), credit)
+		}
+	})
+}
+
+func TestTwiceTheCapacityCutsTheCreditUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l lane
+		q := New(l.submit, func(bool) bool { return false }, nil)
 		u, credit := overload(t, q, &l)
 		for len(l.answerAll()) > 0 {
 			continue
@@ -280,23 +306,6 @@ func TestABacklogOfExpiredIDsOpensTheWindowAgain(t *testing.T) {
 		}
 		if took := time.Since(began); took > 100*ms {
 			t.Errorf("a fresh command would have waited %v of simulated time", took)
-		}
-	})
-}
-
-func TestABacklogThatTheLaneKeepsUpWithIsNotRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var l lane
-		u := open(t, New(l.submit, func(bool) bool { return false }, nil), "busy")
-		u.send(50, 16<<10)
-		l.answerAll()
-		for range 20 {
-			u.send(200, 16<<10)
-			time.Sleep(time.Duration(len(l.given())) * 2 * ms)
-			l.answerAll()
-		}
-		if saved := u.count(nil); saved != 50+20*200 {
-			t.Errorf("%d commands were saved, and %d refused", saved, u.count(voter.ErrFull))
 		}
 	})
 }

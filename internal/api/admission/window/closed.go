@@ -9,6 +9,10 @@ import (
 const (
 	// kept is the part of the open window's rate that a closed one must save.
 	kept = 0.95
+	// keptWhenSwamped is the part that is worth a delay of twice swamping. Rates are rough then, and noise would widen the window without end.
+	keptWhenSwamped = 0.75
+	// longDrain is how long a backlog is left to drain at any delay.
+	longDrain = 10 * time.Second
 
 	// While the links hold a lane back they keep their own queues short, and each lane's commands wait behind
 	// the others' too. So the window only guards against a worse limit.
@@ -40,8 +44,9 @@ func (w *Window) allowance() time.Duration { return max(queue, w.base/4) }
 // aim is the latency that a closed window holds its lane to.
 func (w *Window) aim() time.Duration { return w.base + w.allowance() + w.closed.extra }
 
-func (w *Window) close(r *round) {
-	w.closed, w.fullAt = closed{able: w.strain.saved, ableAt: r.mean(), extra: stall}, r.end
+func (w *Window) close(r *round, able rates) {
+	w.closed = closed{able: able, ableAt: r.mean(), extra: stall}
+	w.fullAt = r.end + r.least // The round under way came through the open window, so its room says nothing of the closed one.
 	w.limit = w.calledFor(w.closed.able, r.end)
 	w.judgeDemand(r)
 }
@@ -93,6 +98,8 @@ func (w *Window) needsMore(r *round) bool {
 	switch c.doubledAt = (rates{}); {
 	case inVain, widest && !worthDoubling, w.held(r) && r.cost < w.limit*3/4: // so the window is not what sets the rate
 		*c = closed{able: saved, ableAt: r.mean(), extra: c.extra / 2}
+	case short < 1/keptWhenSwamped && w.aim() > w.base+2*swamping:
+		c.extra -= c.extra / 8
 	case widest: // the way may have got longer than even the open window allows for
 		w.opened, c.doubledAt = min(2*w.opened, w.most), saved
 		w.limit, c.extra = w.opened, max(c.extra, r.mean()-w.base)
@@ -108,7 +115,7 @@ func (w *Window) needsMore(r *round) bool {
 		c.able.log += max(saved.log-c.able.log, 0) / 8
 		if !c.costly {
 			c.extra /= 2
-		} else if w.strain.standing() && !gaining { // a backlog that drains, or a rate that rises, is left to do so
+		} else if (w.strain.standing() || r.end-w.strain.since > longDrain) && !gaining { // a rate that rises is left to do so
 			c.extra -= c.extra / 8
 		}
 	case short < 1.15 && r.least > c.ableAt: // so that measurement was a lucky one

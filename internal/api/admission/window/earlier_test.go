@@ -53,7 +53,6 @@ func TestANoisyHostIsNotTakenForOverload(t *testing.T) {
 }
 
 // A starved host or a long way is slow however little it is given, so a smaller window only lowers the rate.
-// PORT: this fails. The capacity is used in full, but the lane holds 3 to 7 seconds of commands, where the earlier window held under 2.
 func TestABacklogOnASlowWayDrainsAtItsCapacity(t *testing.T) {
 	for _, way := range []struct{ least, uneven time.Duration }{{40 * ms, 10 * ms}, {100 * ms, 500 * ms}, {300 * ms, 40 * ms}} {
 		c, chance := newCluster(1, 3000, 14*ms), rand.New(rand.NewPCG(0, 2))
@@ -71,8 +70,8 @@ func TestABacklogOnASlowWayDrainsAtItsCapacity(t *testing.T) {
 				last = r
 			}
 		}
-		if used < 0.7 || last.p99 > 3*(way.least+way.uneven) {
-			t.Errorf("on %v with up to %v more, %.0f%% of the capacity was used, and the last commands took %v", way.least, way.uneven, 100*used, last.p99)
+		if used < 0.7 || last.longest > 3*(way.least+way.uneven) {
+			t.Errorf("on %v with up to %v more, %.0f%% of the capacity was used, and the last commands took %v", way.least, way.uneven, 100*used, last.longest)
 		}
 	}
 }

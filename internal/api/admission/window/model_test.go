@@ -105,6 +105,7 @@ type result struct {
 	refused  int
 	waited   int // commands that did not enter their lane at once
 	slowest  time.Duration
+	longest  time.Duration // that a command was in its lane
 	times    *stage.Times
 	p99, all time.Duration // in the lanes, and with the wait for them
 }
@@ -139,6 +140,7 @@ func (c *cluster) answer(i int) {
 		l.latency += (c.now - g.came - l.latency) / 8
 		l.Observe(Answer{g.sent, c.now, g.count * c.cost, g.count, g.index, l.inLane * c.cost, l.queued * c.cost})
 		c.seen.saved[i], c.seen.slowest = c.seen.saved[i]+g.count, max(c.seen.slowest, c.now-g.came)
+		c.seen.longest = max(c.seen.longest, c.now-g.sent)
 		c.seen.times.Observe(stage.Agreement, c.now-g.sent, g.count)
 		c.seen.times.Observe(stage.Total, c.now-g.came, g.count)
 	}

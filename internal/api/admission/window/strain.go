@@ -16,6 +16,7 @@ const (
 // But after a pause fewer commands come than are saved, on a longer way just as many, and only in an overload more.
 type strain struct {
 	since time.Duration // zero if there is none
+	whole work          // since then
 
 	// The spell that is being measured.
 	work           work
@@ -35,6 +36,7 @@ func (s *strain) note(r *round, rounds int) (ended bool) {
 		return false
 	}
 	s.work.add(r.work())
+	s.whole.add(r.work())
 	if s.rounds++; s.work.took < spell || s.rounds < rounds {
 		return false
 	}

@@ -4,7 +4,7 @@
 // or another. Delay proves no overload: a pause, a slow sync and a longer way cause it too, and then a smaller window
 // only saves less. So two rules hold throughout:
 //
-//   - The window is open until commands keep coming faster than they are saved (strain.go).
+//   - The window is open until commands keep coming faster than they are saved (strain.go), or all are very late.
 //   - Once closed, it shortens the lane's queue only as far as the log keeps the rate that it had while open (closed.go).
 package window
 
@@ -28,6 +28,8 @@ const (
 	queue = 10 * time.Millisecond
 	// A command is late if it took this much more than one and a half times the base. The loss of a voter adds less.
 	late = 30 * time.Millisecond
+	// swamping is more delay than a change of route adds.
+	swamping = 300 * time.Millisecond
 	// Answers that come within this time are of one block.
 	together = 500 * time.Microsecond
 )
@@ -115,7 +117,7 @@ func (w *Window) stayOpen(r *round) {
 	s, latency := &w.strain, r.least
 	if s.since == 0 {
 		latency = r.last // it begins within a round
-	} else if s.since == w.last.end && longerWay(&w.last, r) {
+	} else if s.since == w.last.end && longerWay(&w.last, r) && !w.swamped(r) {
 		w.base = max(w.base, r.least)
 	}
 	switch {
@@ -123,8 +125,14 @@ func (w *Window) stayOpen(r *round) {
 		*s = strain{}
 		w.usual = (w.usual + r.work().log) / (time.Second + r.end - r.start).Seconds()
 	case !s.note(r, 1):
+	case w.swamped(r) && r.cost+r.inHand > small:
+		// Its answers come in lumps, so only the time that a whole window takes shows its rate.
+		if s.whole.took >= r.mean() {
+			w.close(r, s.whole.rates())
+			return
+		}
 	case r.inHand > small && (s.growing > 1 || s.standing() && r.full()):
-		w.close(r)
+		w.close(r, s.saved)
 		return
 	case s.standing() && s.demand < 1.05: // the lane keeps up, so this is what it takes now
 		w.base += (r.mean() - w.base) / 4
@@ -149,6 +157,10 @@ func (w *Window) openFor(r *round) {
 func longerWay(before, r *round) bool {
 	return r.ahead > 2*before.ahead && max(r.last-before.last, before.last-r.least) < before.last/10
 }
+
+// swamped reports a round whose quickest command took longer than a change of route explains. The window then closes on trial,
+// even if its backlog is draining, since light callers wait behind all that the lane holds.
+func (w *Window) swamped(r *round) bool { return r.least > w.base+swamping }
 
 // atLimit reports a full round that the links held back, or whose commands all met a queue. A pause delays only some.
 func (w *Window) atLimit(r *round) bool {
