@@ -20,7 +20,7 @@ import (
 func TestReadsAreBelievedThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
 	old := testprogram.Release(t, testprogram.Release3)
-	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
+	c := testcluster.New(t, testcluster.Options{Learners: 1, NoNotaries: true, Unattended: true})
 	learner, args := c.Learners[0], []string{"init", c.Dir}
 	nodes := map[*testcluster.Node]string{learner: "learner", c.Voters[0]: "voter", c.Voters[1]: "voter", c.Voters[2]: "voter"}
 	for _, n := range append(c.Voters[:3:3], learner) {

@@ -61,7 +61,7 @@ func TestEachAlertFiresOnItsFaultAndOnlyThen(t *testing.T) {
 
 // monitored returns a cluster that has saved a command and has an alarm, so that every metric is there.
 func monitored(t *testing.T) *testcluster.Cluster {
-	c := testcluster.Start(t, testcluster.Options{Learners: 1, Notaries: true})
+	c := testcluster.Start(t, testcluster.Options{Learners: 1})
 	c.AddUser("prometheus", pki.Monitor)
 	c.MustRun("submit", "one")
 	c.MustRun("credentials", "renew", "a", "--lifetime", "1h", "--dir", c.Dir)

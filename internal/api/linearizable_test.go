@@ -115,7 +115,7 @@ func perform(ctx context.Context, c *client.Client, m move) (seen, error) {
 
 func TestSubmitsAndBarrierReadsAreLinearizableUnderFaults(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	c := testcluster.Start(t, testcluster.Options{Learners: 2, NoNotaries: true})
 	c.MustRun("open", "1", "--issuing")
 	c.MustRun("open", "10", "--count", fmt.Sprint(2*pairs), "--from", "1", "--amount", fmt.Sprint(pairFunds/2))
 

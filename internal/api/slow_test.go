@@ -49,7 +49,7 @@ func startPruningAfter(t *testing.T, horizon time.Duration) (c *testcluster.Clus
 	for _, n := range c.Voters {
 		n.Start()
 	}
-	c.Resume()
+	c.MustRun("status", "--wait")
 	c.Fill(1, 0)
 	return c, archive
 }

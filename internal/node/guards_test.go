@@ -55,7 +55,7 @@ func TestAnAbsenceShowsAClientNoKeyOfAnothersMandateOrHold(t *testing.T) {
 
 func TestANotaryHoldsNoLargeRequest(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Notaries: true})
+	c := testcluster.Start(t, testcluster.Options{})
 	large := strings.Repeat(" ", 200_000) + "{}"
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)

@@ -22,7 +22,7 @@ const exitFailed, exitUnavailable, exitUnhealthy = 1, 3, 6
 
 func TestEveryReceiptOutlivesARestartOfAll(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{Learners: 1, NoNotaries: true})
 	all := append(c.Learners, c.Voters...)
 	load := c.StartLoad()
 	restart := func(end func(*testcluster.Node)) {
@@ -113,7 +113,7 @@ func TestAFailedSyncEndsTheVoterAndARestartHealsIt(t *testing.T) {
 
 func TestARebootedVoterResumesWithOnePeerOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b := c.Voters[0], c.Voters[1]
 	load := c.StartLoad()
 	c.Voters[2].Kill()

@@ -56,8 +56,8 @@ func TestCredentialFilesAreDurableBeforeARunningNodeTakesThem(t *testing.T) {
 func TestSettingsThatWereJustCopiedAreDurableBeforeANodeAnswers(t *testing.T) {
 	t.Parallel()
 	onDisk := folderOnDisk(t)
-	c := testcluster.New(t, testcluster.Options{Notaries: true})
-	for _, n := range []*testcluster.Node{c.Voters[0], c.Notaries[0]} {
+	c := testcluster.New(t, testcluster.Options{})
+	for _, n := range []*testcluster.Node{c.Notaries[0], c.Voters[0]} {
 		var copies []string
 		for _, name := range []string{config.NodeFile, config.GenesisFile, config.CredentialFile, "ca.pem"} {
 			from, to := filepath.Join(n.Dir, name), filepath.Join(onDisk, n.Name+name)

@@ -93,7 +93,7 @@ func TestASeatsHolderRejoinsBesideItsDisplacedProcess(t *testing.T) {
 
 func TestAfterAPowerCutTheProcessAtTheListedAddressGetsTheSeat(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b, old := c.Voters[0], c.Voters[1], c.Voters[2]
 	old.Stop()
 	holder := standby(t, c, old)

@@ -47,7 +47,7 @@ func TestAnOldCopyOfTheFolderBeginsNoSecondRotation(t *testing.T) {
 }
 
 func TestARotationIsNotFinishedWhileAVoterUsesTheOldRoot(t *testing.T) {
-	c := startPlain(t)
+	c := startWith(t, testcluster.Options{NoNotaries: true})
 	c.atBank("rotate-ca", "begin")
 	c.atBank("renew", "--all")
 	c.send("users", "admin", pki.CAFile)

@@ -30,7 +30,7 @@ func (c cluster) awaitNoted(path string) {
 
 func TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts(t *testing.T) {
 	t.Parallel()
-	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{Notaries: true}), t: t}
+	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{}), t: t}
 	c.bank = c.Dir
 	c.AddUser("alice", pki.Monitor)
 	alice, notary := c.copyOf(c.UserDir("alice")), c.Notaries[0]
@@ -65,7 +65,7 @@ func TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed(t *testing.T) {
 }
 
 func TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved(t *testing.T) {
-	c := startWith(t, testcluster.Options{Notaries: true, Learners: 1})
+	c := startWith(t, testcluster.Options{Learners: 1})
 	c.atBank("delegate")
 	alice, notary, learner := c.JoinUser("alice", pki.Monitor), c.Notaries[0], c.Learners[0]
 	for _, n := range c.Voters {

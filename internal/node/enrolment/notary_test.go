@@ -16,7 +16,7 @@ import (
 )
 
 func TestANotaryRefusesTheKeysThatTheVotersRefuse(t *testing.T) {
-	c := startWith(t, testcluster.Options{Notaries: true})
+	c := startWith(t, testcluster.Options{})
 	old, stolen := cluster{c.Cluster, t, c.copyOf(c.bank)}, c.copyOf(c.UserDir("admin"))
 	c.atBank("delegate")
 	c.JoinUser("watcher", pki.Monitor)
@@ -34,7 +34,7 @@ func TestANotaryRefusesTheKeysThatTheVotersRefuse(t *testing.T) {
 
 func TestNotariesBarARetiredVoter(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Notaries: true})
+	c := testcluster.Start(t, testcluster.Options{})
 	retired, next := c.Voters[2], c.AddNode("c2", pki.Voter)
 	next.Start()
 	c.MustRun("replace", "c", "--with", next.Address)
@@ -58,7 +58,7 @@ func TestNotariesBarARetiredVoter(t *testing.T) {
 
 func TestTheOldKeysOfNodesThatRunOnEndWithTheirRenewal(t *testing.T) {
 	t.Parallel()
-	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{Notaries: true, Learners: 1}), t: t}
+	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{Learners: 1}), t: t}
 	c.Learners[0].AwaitReady()
 	stolen := []string{c.copyOf(c.Voters[0].Dir), c.copyOf(c.Learners[0].Dir), c.copyOf(c.Notaries[0].Dir)}
 	c.MustRun("credentials", "renew", "--all", "--dir", c.Dir)

@@ -68,7 +68,7 @@ func (c cluster) revokeAndHaveTheVotersForget() string {
 }
 
 func TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt(t *testing.T) {
-	for name, options := range map[string]testcluster.Options{"notaries": {Notaries: true}, "a learner": {Learners: 1}} {
+	for name, options := range map[string]testcluster.Options{"notaries": {}, "a learner": {Learners: 1, NoNotaries: true}} {
 		t.Run(name, func(t *testing.T) {
 			c := startWith(t, options)
 			alice := c.revokeAndHaveTheVotersForget()

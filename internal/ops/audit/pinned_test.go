@@ -106,7 +106,7 @@ func settle(c *testcluster.Cluster, at func(name string) string) {
 
 func writePinned(t *testing.T, file string) {
 	t.Helper()
-	c, dir := testcluster.Start(t, testcluster.Options{Notaries: true}), t.TempDir()
+	c, dir := testcluster.Start(t, testcluster.Options{}), t.TempDir()
 	c.MustRun("open", "1", "--issuing")
 	c.MustRun("open", "2")
 	at := func(name string) string { return filepath.Join(dir, name) }

@@ -122,7 +122,7 @@ func TestAnOldBackupDoesNotReplaceWhatOnlyTheNodeHolds(t *testing.T) {
 		n.Start("--archive", place, "--retain", "1MiB")
 	}
 	whole.Start("--archive", place)
-	c.Resume()
+	whole.AwaitReady()
 	learner.Start("--archive", place)
 	learner.AwaitReady()
 	c.MustRun("open", "1")

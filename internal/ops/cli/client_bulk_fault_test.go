@@ -29,7 +29,7 @@ func (s session) sender(path, batch string) *exec.Cmd {
 }
 
 func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
+	s := startSession(t, testcluster.Options{NoNotaries: true})
 	const pairs = 20_000
 	text := transferLine(9, 1, 1) + payments(pairs)
 	first := s.sender(s.write("payments", text), "may")
@@ -51,7 +51,7 @@ func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
 }
 
 func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
+	s := startSession(t, testcluster.Options{NoNotaries: true})
 	const payees = 8
 	s.MustRun("open", "2", "--count", fmt.Sprint(payees))
 	random, owed := rand.New(rand.NewPCG(1, 2)), map[int]int{}
@@ -114,7 +114,7 @@ func (s session) awaitIDsForgotten() {
 
 // interruptAndPrune kills a file's sender, and has the voters forget its ids and drop its entries.
 func interruptAndPrune(t *testing.T, pairs int) (_ session, path string) {
-	s := startSession(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	s := startSession(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	path = s.write("payments", payments(pairs))
 	s.killDuring(s.sender(path, "may"))
 	s.awaitIDsForgotten()
@@ -166,7 +166,7 @@ func TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost(t *testing.T) {
 }
 
 func TestAnIndexFromBeforeASuccessorCoversNoneOfItsOwnPayments(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
+	s := startSession(t, testcluster.Options{NoNotaries: true})
 	s.MustRun("open", "2")
 	ancestor := s.Genesis.ID().String()
 	s.stopCaughtUp(s.Voters[0])

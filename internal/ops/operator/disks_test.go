@@ -13,7 +13,7 @@ import (
 
 func TestRestoredBackupsAreNotTakenForCurrentDisks(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	third, backup := c.Voters[2], filepath.Join(t.TempDir(), "monday")
 	mustSave(t, c, "open", third)
 	third.Stop()
@@ -33,7 +33,7 @@ func TestRestoredBackupsAreNotTakenForCurrentDisks(t *testing.T) {
 
 func TestVotersOnEachOthersVolumesRefuseThemAndSpoilNothing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	receipt, mixed := mustSave(t, c, "pay Alice"), c.Voters[1:]
 	each(mixed, (*testcluster.Node).Stop)
 	for i, n := range mixed {
@@ -59,7 +59,7 @@ func TestACurrentDiskThatReturnsToAnOldHostIsNotLost(t *testing.T) {
 	for name, readmitted := range map[string]bool{"after its readmission elsewhere": true, "before it": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 			receipt, movers := mustSave(t, c, "pay Alice"), c.Voters[:2]
 			if !readmitted {
 				c.Voters[2].Stop()

@@ -11,7 +11,7 @@ import (
 
 func TestALearnerThatIsKilledInDoubtIsAWitnessWithinFiveSecondsOfItsBound(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	learner := c.Learners[0]
 	c.Await(func() error {
 		mustSave(t, c, "open", learner)

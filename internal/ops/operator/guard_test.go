@@ -13,7 +13,7 @@ import (
 
 func TestALearnerAtASeatsAddressIsNoVoterToARestore(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b, backup := c.Voters[0], c.Voters[1], filepath.Join(t.TempDir(), "monday")
 	mustSave(t, c, "open", a)
 	a.Stop()
@@ -40,7 +40,7 @@ func TestALearnerAtASeatsAddressIsNoVoterToARestore(t *testing.T) {
 
 func TestWaitingForStatusPassesOnlyALearnerThatStillReports(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	branch := c.AddNode("branch", pki.Learner)
 	branch.Start(dialOnly(branch)...)
 	awaitReport(c, branch, mustSave(t, c, "open").Index)

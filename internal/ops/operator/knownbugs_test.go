@@ -27,7 +27,7 @@ func mustTakeTheWord(t *testing.T, c *testcluster.Cluster) {
 }
 
 func TestALearnerThatMissedOnlyAMomentBetweenTwoStandstillsIsAWitness(t *testing.T) {
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	mustSave(t, c, "open", c.Learners...)
 	each(c.Voters, (*testcluster.Node).Pause)
 	c.Learners[0].Pause()

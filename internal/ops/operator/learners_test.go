@@ -16,7 +16,7 @@ import (
 
 func TestALearnerThatIsAccusedOrDeadIsNamedUntilItIsForgotten(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	c.Await(func() error {
 		if status := c.Run("status").Stdout; !strings.Contains(status, "stripe 2") {
 			return fmt.Errorf("the learners have no stripes yet:\n%s", status)

@@ -20,7 +20,6 @@ import (
 
 func startNotarized(t *testing.T, options testcluster.Options) *testcluster.Cluster {
 	t.Helper()
-	options.Notaries = true
 	c := testcluster.Start(t, options)
 	c.MustRun("status", "--wait")
 	return c
@@ -264,7 +263,7 @@ func TestAnUpgradeInstallsNotariesUnderLoad(t *testing.T) {
 
 func TestAVoterWithNoNotaryBesideOthersRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	c.MustRun("notary", "replace", "a", "--with", spareNotary(c, "a-notary").Address)
 	c.AwaitAlarm("b", "notary_missing")
 	c.MustRun("notary", "replace", "b", "--with", spareNotary(c, "b-notary").Address)

@@ -39,7 +39,7 @@ func revertBesideAPeerThatWasAway(t *testing.T, c *testcluster.Cluster) client.R
 // docs/promises.md gives this limit. If the faults forked nothing here, the next test would show nothing of notaries.
 func TestWithoutNotariesAVoterThatGoesBackWithItsMemoryForksTheLogBesideAPeerThatWasAway(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	first := revertBesideAPeerThatWasAway(t, c)
 	last := mustSave(t, c, "pay Bob")
 	for last.Index < first.Index {
@@ -142,7 +142,7 @@ func mustMakeNoSecondHistory(t *testing.T, flags func(learner *testcluster.Node)
 
 func TestThreeWipedVotersBeginNoSecondLog(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Notaries: true})
+	c := testcluster.New(t, testcluster.Options{})
 	var unused []func()
 	each(c.Voters, func(n *testcluster.Node) { unused = append(unused, testcluster.RawCopy(t, n.DataDir)) })
 	each(c.Notaries, start)
@@ -216,7 +216,7 @@ func TestAnUnattendedStartHearsOutASlowArchive(t *testing.T) {
 // A paused process plays the snapshot, and a second one on a copy of its folder the machine's first life after it.
 func TestALearnerThatGoesBackWithItsMemoryIsStaleAndNeverWrong(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	n := c.Learners[0]
 	early := mustSave(t, c, "open", n)
 	n.Pause()

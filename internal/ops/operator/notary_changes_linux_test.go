@@ -59,7 +59,7 @@ func TestAVoterWhoseNotaryHasJustDiedIsNotCountedOn(t *testing.T) {
 // In an upgraded cluster only the log and the data folder say that a voter has a notary.
 func TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	b, notary := c.Voters[1], spareNotary(c, "b-notary")
 	c.MustRun("notary", "replace", "b", "--with", notary.Address)
 	epoch := func() uint64 {
@@ -200,7 +200,7 @@ func TestAPowerCutBeforeEveryVoterHasANotaryAsksForAResume(t *testing.T) {
 	for name, installed := range map[string]int{"one has": 1, "two have": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{Learners: 1})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 			for _, voter := range c.Voters[:installed] {
 				c.MustRun("notary", "replace", voter.Name, "--with", spareNotary(c, voter.Name+"-notary").Address)
 			}

@@ -22,7 +22,7 @@ func giveFirstNotary(t *testing.T, c *testcluster.Cluster, a, notary *testcluste
 // Its peers are down, so no key under the notary can be listed before the snapshot is taken.
 func TestASnapshotFromBeforeAFirstNotarysKeyIsListedIsRefused(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, notary := c.Voters[0], spareNotary(c, "a-notary")
 	each(c.Voters[1:], (*testcluster.Node).Kill)
 	giveFirstNotary(t, c, a, notary)
@@ -41,7 +41,7 @@ func TestASnapshotFromBeforeAFirstNotarysKeyIsListedIsRefused(t *testing.T) {
 // A key under the first notary may be listed at any time, and the second would not know its record.
 func TestAVoterTakesItsFirstNotaryWhollyBeforeAnyOther(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, first, second := c.Voters[0], spareNotary(c, "a-notary"), spareNotary(c, "a-notary-2")
 	key := a.Status().GetVoter().GetKey()
 	each(c.Voters[1:], (*testcluster.Node).Kill)

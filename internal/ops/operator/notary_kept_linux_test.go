@@ -42,7 +42,7 @@ func TestAVoterTakesItsNextNotaryBesideOnePeer(t *testing.T) {
 	for name, notaries := range map[string]bool{"another": true, "its first": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{Notaries: notaries})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: !notaries})
 			c.MustRun("status", "--wait")
 			load, next := c.StartLoad(), spareNotary(c, "b-notary-2")
 			c.Voters[2].Kill()

@@ -133,11 +133,7 @@ func TestTheThirdNotaryVetoesWhatTwoReplacedOnesVouchFor(t *testing.T) {
 
 func TestTheThirdNotaryVetoesBeforeAnUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Notaries: true, FourthRules: true})
-	each(votersAndNotaries(c), start)
-	c.Resume() // The notaries' first records are of another genesis.
-	c.MustRun("status", "--wait")
-	mustHeedTheThirdNotary(t, c)
+	mustHeedTheThirdNotary(t, startNotarized(t, testcluster.Options{FourthRules: true}))
 }
 
 // forgetHandovers leaves a notary only its certificate to object with, as if the voters had stopped before it next asked them.

@@ -36,7 +36,7 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	program := testprogram.Release(t, testprogram.Release3)
-	c := testcluster.New(t, testcluster.Options{Learners: 8, Unattended: true}) // more than the voters have slots for
+	c := testcluster.New(t, testcluster.Options{Learners: 8, NoNotaries: true, Unattended: true}) // more than the voters have slots for
 	initOld(t, program, c)
 	stops := map[*testcluster.Node]func(){}
 	each(c.Voters, func(n *testcluster.Node) { stops[n] = startOld(t, program, "voter", n) })
@@ -86,7 +86,7 @@ func TestTheFirstUpgradedVoterIsRestoredAndKeepsItsOldLog(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
 	program := testprogram.Release(t, testprogram.Release4)
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	initOld(t, program, c)
 	a, backup := c.Voters[0], t.TempDir()+"/backup"
 	for _, n := range c.Voters[1:] {

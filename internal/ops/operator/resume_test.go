@@ -115,11 +115,11 @@ func copyVoters(t *testing.T, c *testcluster.Cluster) (rollBack func()) {
 
 func TestAFirstStartWaitsForTheOperator(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	if out := c.MustRun(resume()...); !strings.Contains(out, "nothing to resume") {
 		t.Errorf("on a working cluster it says %q", out)
 	}
-	c = testcluster.New(t, testcluster.Options{Unattended: true})
+	c = testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	each(c.Voters, start)
 	c.AwaitAlarm("", "resume_needed")
 	c.AwaitAlarm("a", "voter_unproven")
@@ -136,7 +136,7 @@ func TestAFirstStartWaitsForTheOperator(t *testing.T) {
 
 func TestAPowerCutWaitsForTheOperatorAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	learner := c.Learners[0]
 	learner.AwaitWitness()
 	receipt := mustSave(t, c, "pay Alice", learner)
@@ -157,7 +157,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	t.Parallel()
 	t.Run("a learner", func(t *testing.T) {
 		t.Parallel()
-		c := testcluster.Start(t, testcluster.Options{Learners: 1})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 		rollBack := copyVoters(t, c)
 		mustSave(t, c, "pay Alice", c.Learners[0])
 		rollBack()
@@ -169,7 +169,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	})
 	t.Run("the archive", func(t *testing.T) {
 		t.Parallel()
-		c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 		rollBack := copyVoters(t, c)
 		c.Prune(1, c.Voters[0])
 		rollBack()
@@ -179,7 +179,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	t.Run("an archive that is not mounted yet", func(t *testing.T) {
 		t.Parallel()
 		mount := t.TempDir()
-		c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", mount, "--retain", "1MiB"}})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", mount, "--retain", "1MiB"}})
 		c.Prune(1, c.Voters[0])
 		each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 		testkit.Must(t, errors.Join(os.Rename(mount, filepath.Join(t.TempDir(), "volume")), os.Mkdir(mount, 0o700)))
@@ -190,7 +190,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	})
 	t.Run("the operator's folder", func(t *testing.T) {
 		t.Parallel()
-		c := testcluster.Start(t, testcluster.Options{})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 		rollBack := copyVoters(t, c)
 		c.MustRun("submit", "pay Alice")
 		rollBack()
@@ -200,7 +200,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 
 func TestTwoRolledBackVotersCannotCatchUpPastTheRollCall(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b, third := c.Voters[0], c.Voters[1], c.Voters[2]
 	a.Stop()
 	b.Stop()
@@ -227,7 +227,7 @@ func TestTwoRolledBackVotersCannotCatchUpPastTheRollCall(t *testing.T) {
 
 func TestAMarkLeftOnAnOldHostNeedsThatHostOff(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a := c.Voters[0]
 	c.Voters[2].Kill()
 	a.Stop()
@@ -244,7 +244,7 @@ func TestAMarkLeftOnAnOldHostNeedsThatHostOff(t *testing.T) {
 
 func TestARestoredMarkProvesNothing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b, third := c.Voters[0], c.Voters[1], c.Voters[2]
 	third.Kill()
 	a.Stop()
@@ -265,7 +265,7 @@ func TestARestoredMarkProvesNothing(t *testing.T) {
 
 func TestRetiredMachinesMakeNoGhost(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a, b := c.Voters[0], c.Voters[1]
 	a.Stop()
 	putBack := testcluster.RawCopy(t, a.DataDir)
@@ -293,7 +293,7 @@ func TestRetiredMachinesMakeNoGhost(t *testing.T) {
 
 func TestAFolderIsResumedOnlyOnce(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	var putBacks []func()
 	for _, n := range c.Voters {
 		putBacks = append(putBacks, testcluster.RawCopy(t, n.DataDir))
@@ -315,7 +315,7 @@ func TestAMistakenStartOnAnEmptyMountSpoilsNothing(t *testing.T) {
 	for name, rebooted := range map[string]bool{"in the same boot": false, "after a reboot": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 			receipt, mistaken := mustSave(t, c, "pay Alice"), c.Voters[1:]
 			each(mistaken, (*testcluster.Node).Kill)
 			mount := map[*testcluster.Node]func(){}
@@ -340,7 +340,7 @@ func TestAMistakenStartOnAnEmptyMountSpoilsNothing(t *testing.T) {
 
 func TestMarksThatAreDeletedUnderTheVotersAreMadeAgain(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	each(c.Voters, (*testcluster.Node).LoseMark)
 	for _, n := range c.Voters {
 		c.Await(func() error {
@@ -357,7 +357,7 @@ func TestMarksThatAreDeletedUnderTheVotersAreMadeAgain(t *testing.T) {
 
 func TestResumeNamesTheVoterThatIsMissing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	each(c.Voters[:2], start)
 	c.AwaitAlarm("", "resume_needed")
 	c.MustFail(exitUnavailable, resume("--timeout", "3s"), "--without c")
@@ -369,7 +369,7 @@ func TestResumeNamesTheVoterThatIsMissing(t *testing.T) {
 
 func TestALearnerThatFailsBackNeverExposesLess(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	learner := c.Learners[0]
 	learner.Stop()
 	putBack, oldHost := testcluster.RawCopy(t, learner.DataDir), learner.MarkDir
@@ -393,7 +393,7 @@ func TestALearnerThatFailsBackNeverExposesLess(t *testing.T) {
 
 func TestResumeIssuesPermitsUntilTheLogGoesOn(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Unattended: true})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	a := c.Voters[0]
 	// With no way out, no voter reaches another, so the first permit cannot take effect.
 	closed := []string{"--proxy", "socks5://" + c.AddNode("nobody", pki.Voter).Address}
@@ -415,7 +415,7 @@ func TestResumeIssuesPermitsUntilTheLogGoesOn(t *testing.T) {
 
 func TestResumeOutwaitsNodesThatNeverAnswer(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 2})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	b := c.Voters[1]
 	c.Learners[0].AwaitWitness()
 	mustSave(t, c, "pay Alice", c.Learners...)
@@ -435,7 +435,7 @@ func TestResumeOutwaitsNodesThatNeverAnswer(t *testing.T) {
 // This is outside the promises: the word is false, and the one witness is down. The fork must at least not pass in silence.
 func TestAFalseWordShowsOnceTheWitnessIsBack(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	learner := c.Learners[0]
 	rollBack := copyVoters(t, c)
 	first := mustSave(t, c, "pay Alice", learner)
@@ -460,7 +460,7 @@ func TestAFalseWordShowsOnceTheWitnessIsBack(t *testing.T) {
 
 func TestResumeLooksPastRetiredMachinesForTheSittingVoters(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	rollBack := copyVoters(t, c)
 	retired := c.Voters[:3]
 	var sitting []*testcluster.Node

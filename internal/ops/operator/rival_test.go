@@ -14,7 +14,7 @@ import (
 
 func TestAClientNoticesAFalseResumeFromBeforeItsEpoch(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	rollBack, user := copyVoters(t, c), c.Client("admin")
 	c.Fill(100, 0)
 	rebooted := c.Voters[2]

@@ -85,7 +85,7 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			if kind == "of the third release" {
 				program = testprogram.Release(t, beforeDepositions)
 			}
-			c := testcluster.Start(t, testcluster.Options{Learners: 1, SecondRules: program != ""})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1, SecondRules: program != ""})
 			site, timer, other := c.Learners[0], apart(t, c), apart(t, c)
 			var branch *testcluster.Node
 			switch kind {
@@ -166,7 +166,7 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 
 func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 3})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 3})
 	stale, wiped, current := c.Learners[0], c.Learners[1], c.Learners[2]
 	mustSave(t, c, "open", c.Learners...)
 	left := stale.Status().GetLogTimeMs()
@@ -264,7 +264,7 @@ func TestTheFolderVetoesDisksFromBeforeAChangeThatHidesLearnersFromThem(t *testi
 	for _, change := range []string{"delegate", "invite", "move"} {
 		t.Run(change, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 			if change == "invite" {
 				c.MustRun("credentials", "delegate", "--dir", c.Dir)
 			}
@@ -297,7 +297,7 @@ func TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder(t *testing.
 	for _, epochs := range []int{0, 8} { // The handovers of that many do not fit in a stranger's request.
 		t.Run(fmt.Sprint(epochs, " later epochs"), func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, testcluster.Options{})
+			c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 			folder := append(apart(t, c), "--no-witnesses")
 			var putBacks []func()
 			for _, n := range c.Voters {

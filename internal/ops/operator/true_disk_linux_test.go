@@ -133,7 +133,7 @@ func TestAPowerCutThatCostsOneVoterItsDiskNeedsNoOperator(t *testing.T) {
 
 func TestAMistypedDataFolderCostsAVoterNothing(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	mistaken, empty := c.Voters[2], t.TempDir()
 	mistaken.Stop()
 	c.MustFail(1, []string{"voter", "--config", mistaken.Dir, "--mark-dir", mistaken.MarkDir, "--data", empty}, "start it with --data "+mistaken.DataDir)

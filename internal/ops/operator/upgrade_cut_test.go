@@ -23,7 +23,7 @@ type upgrading struct {
 func startUpgrading(t *testing.T, release string) *upgrading {
 	t.Helper()
 	u := &upgrading{t: t, program: testprogram.Release(t, release), old: map[*testcluster.Node]func(){}}
-	u.Cluster = testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
+	u.Cluster = testcluster.New(t, testcluster.Options{Learners: 1, NoNotaries: true, Unattended: true})
 	initOld(t, u.program, u.Cluster)
 	each(u.nodes(), u.startOld)
 	t.Cleanup(func() {

@@ -40,6 +40,7 @@ type Plan struct {
 	Machine  string        // the state machine's name; default the ledger
 	Issuer   string        // whom the state machine trusts from the start; default Admin
 	Horizon  time.Duration // how long command ids are remembered; default DefaultHorizon
+	Nonce    verify.Hash   // which says under what rules the cluster is born; default a new one, for the newest
 }
 
 // Init makes the folder of a new cluster, which must not exist or be empty. It makes all of it or nothing.
@@ -149,7 +150,7 @@ func (p Plan) genesis() (verify.Genesis, []ed25519.PrivateKey) {
 		HorizonMS: cmp.Or(p.Horizon, DefaultHorizon).Milliseconds(),
 	}
 	rand.Read(genesis.Nonce[:])
-	genesis.Nonce = verify.NewNonce(genesis.Nonce)
+	genesis.Nonce = cmp.Or(p.Nonce, verify.NewNonce(genesis.Nonce))
 	keys := make([]ed25519.PrivateKey, len(p.Voters))
 	for i, node := range p.Voters {
 		_, keys[i], _ = ed25519.GenerateKey(nil) // the system's generator does not fail

@@ -60,7 +60,7 @@ func TestDamageInTheArchiveCostsOnlyWhatFollowsIt(t *testing.T) {
 func TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	a, learner := d.Voters[0], d.Learners[0]
 	d.submit(pay(9))
 	d.Prune(1, a, learner)
@@ -91,7 +91,7 @@ func TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp(t *testing.T) {
 // A command may run just before that.
 func foundPastACopy(t *testing.T, unswitched bool, meanwhile ...string) (d *drill, backup string) {
 	place := t.TempDir()
-	d = newDrill(t, testcluster.Options{Learners: 2, Unswitched: unswitched, Args: []string{"--archive", place}})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2, Unswitched: unswitched, Args: []string{"--archive", place}})
 	source, between := d.Learners[0], d.Learners[1]
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	source.Stop()
@@ -143,7 +143,7 @@ func TestACopyThatEndsAmongTheArchivesEntriesIsInheritedBeforeTheSwitch(t *testi
 func TestNoSurvivorCanSayThatThereIsNoArchive(t *testing.T) {
 	t.Parallel()
 	for _, unswitched := range []bool{true, false} {
-		d := newDrill(t, testcluster.Options{Learners: 1, Unswitched: unswitched})
+		d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Unswitched: unswitched})
 		voters := d.planVoters("d", "e", "f")
 		for i, survivor := range []*testcluster.Node{d.Learners[0], d.Voters[0]} {
 			d.fenceAnew(survivor)

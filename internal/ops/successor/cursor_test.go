@@ -24,7 +24,7 @@ import (
 // outliveACursor founds a successor on a voter that was behind, and gives the index at which a follower of the lost ones would resume.
 func outliveACursor(t *testing.T) (d *drill, cursor uint64) {
 	t.Parallel()
-	d = newDrill(t, testcluster.Options{})
+	d = newDrill(t, testcluster.Options{NoNotaries: true})
 	d.Voters[0].Stop()
 	d.Fill(1000, 0)
 	cursor = d.submit(pay(1)).Index + 1

@@ -16,7 +16,7 @@ import (
 
 func TestASuccessorTakesEachEntryFromASurvivorThatHasItWhole(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, learner := d.Voters[0], d.Learners[0]
 	memos := map[*testcluster.Node]string{a: "rots on the voter", learner: "rots on the learner"}
 	for _, memo := range memos {
@@ -83,7 +83,7 @@ func (d *drill) rotBehindAPayment(end func(*testcluster.Node)) (payment client.C
 
 func TestASurvivorThatMustReplayItsDamageMendsItFromAnother(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	survivors, voters := []*testcluster.Node{d.Voters[0], d.Learners[0]}, d.planVoters("d", "e")
 	payment, index := d.rotBehindAPayment((*testcluster.Node).Stop)
 	d.fence(survivors...)
@@ -95,7 +95,7 @@ func TestASurvivorThatMustReplayItsDamageMendsItFromAnother(t *testing.T) {
 
 func TestFoundDropsNothingUnaskedThatASurvivorHasServed(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a := d.Voters[0]
 	payment, _ := d.rotBehindAPayment((*testcluster.Node).Kill)
 	file, raw := logFile(a)
@@ -109,7 +109,7 @@ func TestFoundDropsNothingUnaskedThatASurvivorHasServed(t *testing.T) {
 func TestFenceMendsAnEntryFromTheArchive(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Args: []string{"--archive", place}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Args: []string{"--archive", place}})
 	const memo = "rots on the voter"
 	d.submit(client.LedgerCommand(ledger.Transfer{To: 1, Amount: 1}, memo))
 	d.sealAPack(place)
@@ -125,7 +125,7 @@ func TestFenceMendsAnEntryFromTheArchive(t *testing.T) {
 // One that root had made would lock the node's own user out.
 func TestFenceMakesNoMark(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	d.rotBehindAPayment((*testcluster.Node).Kill)
 	marks := filepath.Join(d.Voters[0].MarkDir, "after a reboot")
 	d.MustRun("successor", "fence", filepath.Join(t.TempDir(), "a.json"), "--config", d.Voters[0].Dir, "--mark-dir", marks)

@@ -13,7 +13,7 @@ import (
 )
 
 func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
-	d := newDrill(t, testcluster.Options{Horizon: 5 * time.Second})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second})
 	leader := d.Voters[0].Status().GetVoter().GetLeader()
 	at := max(0, slices.IndexFunc(d.Voters, func(n *testcluster.Node) bool { return n.Name == leader }))
 	lone, others := d.Voters[at], slices.Delete(slices.Clone(d.Voters), at, at+1)

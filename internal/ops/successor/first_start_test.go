@@ -16,7 +16,7 @@ func TestASuccessorWithNotariesStartsOnceAndOnlyOnAWord(t *testing.T) {
 	for name, lost := range map[string][]string{"three survivors": nil, "two new voters": {"d", "e"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{Notaries: true})
+			d := newDrill(t, testcluster.Options{})
 			for _, n := range slices.Concat(d.Voters, d.Notaries) {
 				n.Kill()
 			}

@@ -34,7 +34,7 @@ func (d *drill) leaveALearnerAhead() {
 
 func TestASuccessorIsFoundedAgainOnALongerLog(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, ahead, wiped := d.Voters[0], d.Learners[0], d.Learners[1]
 	wiped.Stop()
 	wiped.Wipe()
@@ -65,7 +65,7 @@ func TestASuccessorIsFoundedAgainOnALongerLog(t *testing.T) {
 
 func TestVotersThatAllKeepTheirSeatsFindALearnersLog(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	learner := d.Learners[0]
 	d.submit(pay(5), learner)
 	learner.Stop()
@@ -87,7 +87,7 @@ func TestVotersThatAllKeepTheirSeatsFindALearnersLog(t *testing.T) {
 
 func TestFoundAndJoinGoOnWhereTheyWereKilled(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, ahead, old := d.Voters[0], d.Learners[0], d.Genesis
 	d.leaveALearnerAhead()
 	newD, newE := d.PlanVoter("d"), d.PlanVoter("e")

@@ -85,7 +85,7 @@ func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			place := t.TempDir()
-			d := newDrill(t, testcluster.Options{Learners: 2, Horizon: 20 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+			d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2, Horizon: 20 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 			learner, payment := d.Learners[0], pay(9)
 			if name == "thin" {
 				d.makeThin(learner)

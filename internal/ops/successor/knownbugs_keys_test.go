@@ -10,7 +10,7 @@ import (
 )
 
 func TestASuccessorTakesTheRenewalOfAKeyThatOnlyLostEntriesListed(t *testing.T) {
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.issueEve()
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "renew", "eve", "--dir", d.Dir)

@@ -17,7 +17,7 @@ import (
 )
 
 func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	eve := d.issueEve()
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
@@ -41,7 +41,7 @@ func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
 }
 
 func TestASuccessorsRotationDoesNotWaitForTheLostVotersNotaries(t *testing.T) {
-	d := newDrill(t, testcluster.Options{Notaries: true})
+	d := newDrill(t, testcluster.Options{})
 	d.MustRun("credentials", "delegate", "--dir", d.Dir)
 	d.submit(pay(1), d.Voters...)
 	lost := d.Notaries[1].Name

@@ -13,7 +13,7 @@ import (
 
 func TestAPrunedSurvivorStillLendsItsSnapshotBesideALearnerWithSomeCarriedEntries(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	a, between, longest := d.Voters[0], d.Learners[0], d.Learners[1]
 	d.Prune(1, a)
 	d.submit(pay(1), a, between, longest)

@@ -51,7 +51,7 @@ func (d *drill) awaitLoggedRevocation(n *testcluster.Node, certificate *x509.Cer
 
 func TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Notaries: true})
+	d := newDrill(t, testcluster.Options{})
 	eve := d.issueEve()
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
@@ -65,7 +65,7 @@ func TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged(t *testing.T
 
 func TestALostVotersNotaryGivesASuccessorARevocationThatItAloneKnows(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Notaries: true})
+	d := newDrill(t, testcluster.Options{})
 	eve := d.issueEve()
 	d.Voters[0].Stop()
 	d.Notaries[0].Stop()
@@ -80,7 +80,7 @@ func TestALostVotersNotaryGivesASuccessorARevocationThatItAloneKnows(t *testing.
 
 func TestASuccessorTakesTheKeysWhoseRenewalsItHasLost(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Notaries: true})
+	d := newDrill(t, testcluster.Options{})
 	d.MustRun("credentials", "delegate", "--dir", d.Dir)
 	d.submit(pay(1), d.Voters...)
 	d.Voters[0].Kill()

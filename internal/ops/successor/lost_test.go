@@ -68,7 +68,7 @@ func (d *drill) mustServeThin(payment client.Command, index uint64, nodes ...*te
 
 func TestASuccessorKeepsAThinLearnersEntryWhoseAttachmentIsLost(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
 	payment, index := d.leaveAThinLearnerAhead()
 	voters := d.planVoters("d", "e")
@@ -105,7 +105,7 @@ func TestASuccessorKeepsAThinLearnersEntryWhoseAttachmentIsLost(t *testing.T) {
 func TestAnEntryWhoseAttachmentIsLostIsArchivedAndPruned(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	a, thin := d.Voters[0], d.Learners[0]
 	payment, index := d.leaveAThinLearnerAhead()
@@ -120,7 +120,7 @@ func TestAnEntryWhoseAttachmentIsLostIsArchivedAndPruned(t *testing.T) {
 
 func TestFoundingAgainBringsAttachmentsBackUnlessAVoterHasDoneWithout(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
 	d.makeThin(thin)
 	a.Stop()
@@ -229,7 +229,7 @@ func TestOnlyAttachmentsThatTheArchiveLacksAreGivenUp(t *testing.T) {
 
 // spoilALostAttachmentsEntry restarts a learner that has an attachment which its successor gave up, with a bit flipped at an offset from that.
 func spoilALostAttachmentsEntry(t *testing.T, offset int) (d *drill, full *testcluster.Node, index uint64) {
-	d = newDrill(t, testcluster.Options{Learners: 2})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
 	d.makeThin(thin)
 	a.Stop()
@@ -266,7 +266,7 @@ func TestANodeMendsAnEntryWhoseAttachmentItAloneHas(t *testing.T) {
 
 func TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, thin, mixed := d.Voters[0], d.Learners[0], d.Learners[1]
 	d.makeThin(thin)
 	a.Stop()
@@ -291,7 +291,7 @@ func TestAnAttachmentThatAFencedLearnerHasIsNotGivenUp(t *testing.T) {
 
 func TestAFullNodeAdoptsAStateAcrossAnEntryWhoseAttachmentIsLost(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	a, thin, full := d.Voters[0], d.Learners[0], d.Learners[1]
 	payment, index := d.leaveAThinLearnerAhead()
 	voters := d.planVoters("d", "e")

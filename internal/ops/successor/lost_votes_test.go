@@ -45,7 +45,7 @@ func inherits(f successor.Founded, payment client.Command) bool {
 
 func TestVotesThatDamageTookWholeAreNotDroppedUnasked(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	payment, index, _ := d.loseAsItSigns()
 	d.zeroRecordsFrom(payment)
 	d.fence(d.Voters[0]) // It is not shown the mark, as after a reboot.
@@ -57,7 +57,7 @@ func TestVotesThatDamageTookWholeAreNotDroppedUnasked(t *testing.T) {
 
 func TestBatchesOfTwoLanesWhoseVotesAreDamagedAreInherited(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	settings := d.ClientConfig("admin", d.Voters[0])
 	settings.Alone = true
 	sender, other := logtest.Must(client.New(settings)), []byte("in the survivor's own lane")
@@ -120,7 +120,7 @@ func holds[R consensus.Record](record []byte) bool {
 
 func TestALogThatIsCutShortBehindOlderDamageIsNotTakenForWhole(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	commands, _, file, records := d.signAlone(8)
 	for _, r := range records[recordOf(records, commands[0]):] {
 		if holds[consensus.Stamp](r) {
@@ -135,7 +135,7 @@ func TestALogThatIsCutShortBehindOlderDamageIsNotTakenForWhole(t *testing.T) {
 
 func TestABlockIsRebuiltFromItsBatchesAlone(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	commands, last, file, records := d.signAlone(4)
 	for _, r := range records[recordOf(records, commands[1]):recordOf(records, commands[2])] {
 		if !holds[*consensus.Batch](r) {
@@ -156,7 +156,7 @@ func TestABlockIsRebuiltFromItsBatchesAlone(t *testing.T) {
 // Such damage costs the voter its journal, and none of its log.
 func TestDamageToTheVotesOfAnOldCheckpointNeedsNoGiveUp(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a := d.Voters[0]
 	a.Stop()
 	_, checkpointed := logFile(a)
@@ -187,7 +187,7 @@ func TestDamageToTheVotesOfAnOldCheckpointNeedsNoGiveUp(t *testing.T) {
 
 func TestARetiredVotersFileDoesNotStandInForLostVotes(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a, retired, next := d.Voters[0], d.Voters[1], d.AddNode("next", pki.Voter)
 	retired.Stop()
 	next.Start()

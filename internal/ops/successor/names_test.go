@@ -10,7 +10,7 @@ import (
 // The operator's folder has no record of a name that joined by a token.
 func TestANewVoterTakesNoNameThatHasJoinedByAToken(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.MustRun("credentials", "delegate", "--dir", d.Dir)
 	lyon := d.JoinNode("lyon", pki.Learner)
 	d.submit(pay(1), d.Voters[0])

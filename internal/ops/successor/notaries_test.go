@@ -17,7 +17,7 @@ func (d *drill) loseOneVoter() (found []string, notary string) {
 
 func TestAFinishedFoundingIsNotReportedForOtherNotaries(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	found, notary := d.loseOneVoter()
 	d.mustFound(found, "--no-notaries")
 	d.MustFail(4, append(found, notary), "it was founded here")
@@ -25,7 +25,7 @@ func TestAFinishedFoundingIsNotReportedForOtherNotaries(t *testing.T) {
 
 func TestASuccessorTakesNoNotariesThatItsRulesCannotUse(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{ThirdRules: true})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, ThirdRules: true})
 	found, notary := d.loseOneVoter()
 	d.MustFail(1, append(found, notary), "tally upgrade finish")
 	d.mustFound(found, "--no-notaries")

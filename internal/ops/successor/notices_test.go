@@ -13,7 +13,7 @@ import (
 
 func TestJSONSaysWhatASuccessorMayLack(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a := d.Voters[0]
 	d.Fill(20, 1000)
 	d.submit(pay(1), d.Voters...)

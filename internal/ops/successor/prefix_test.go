@@ -21,7 +21,7 @@ import (
 
 // fork leaves two stopped learners with different histories. The shorter is of a later epoch.
 func fork(t *testing.T) (d *drill, longer, shorter *testcluster.Node) {
-	d = newDrill(t, testcluster.Options{Learners: 2})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	longer, shorter = d.Learners[0], d.Learners[1]
 	each := func(do func(*testcluster.Node), others ...*testcluster.Node) {
 		for _, n := range slices.Concat(others, d.Voters) {
@@ -76,7 +76,7 @@ func TestALearnerOfAShorterHistoryJoinsOnlyByGivingItUp(t *testing.T) {
 
 func TestFenceNamesALogThatAnEarlierStartSetAside(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a := d.Voters[0]
 	d.submit(pay(1), a)
 	a.Stop()
@@ -90,7 +90,7 @@ func TestFenceNamesALogThatAnEarlierStartSetAside(t *testing.T) {
 
 func TestNoToolTakesABareMountPointForAVotersDisk(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a, backup := d.Voters[0], filepath.Join(t.TempDir(), "backup")
 	a.Stop()
 	d.MustRun("backup", backup, "--config", a.Dir)
@@ -107,7 +107,7 @@ func TestNoToolTakesABareMountPointForAVotersDisk(t *testing.T) {
 // forkByMemory leaves two stopped learners whose histories have the same memberships, since all voters went back with their memory.
 // Each side first saves its number of commands. The longer side's file is fenced too short to reach the other's end.
 func forkByMemory(t *testing.T, first, second int) (d *drill, longer, shorter *testcluster.Node) {
-	d = newDrill(t, testcluster.Options{Learners: 2})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	for _, n := range d.Voters {
 		n.AwaitReady()
 	}
@@ -162,7 +162,7 @@ func TestFewerEntriesAtALaterTimeAreOfAnotherHistory(t *testing.T) {
 
 func TestFenceSaysThatAVoterLostDataAtAnEarlierStart(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a := d.Voters[0]
 	d.Fill(20, 1000)
 	d.submit(pay(1), d.Voters...)

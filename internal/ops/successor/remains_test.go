@@ -27,7 +27,7 @@ func logFile(n *testcluster.Node) (name string, raw []byte) {
 
 func TestASuccessorKeepsWhatASurvivorHoldsPastRecentDamage(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	survivors, voters := []*testcluster.Node{d.Voters[0], d.Learners[0]}, d.planVoters("d", "e")
 	payment, index := d.rotBehindAPayment((*testcluster.Node).Kill)
 	d.fence(survivors[0]) // It is not shown the mark, as after a reboot.
@@ -41,7 +41,7 @@ func TestASuccessorKeepsWhatASurvivorHoldsPastRecentDamage(t *testing.T) {
 
 func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, learner, voters := d.Voters[0], d.Learners[0], d.planVoters("d", "e")
 	rot := d.payAndStopTheLearner(100)
 	payment, index, paid := d.loseAsItSigns()
@@ -78,7 +78,7 @@ func TestASuccessorKeepsVotesThatWereSetAside(t *testing.T) {
 
 func TestAnAttachmentPastDamageIsNotGivenUp(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 2})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 2})
 	thin := d.Learners[1]
 	d.makeThin(thin)
 	_, index := d.rotBehindAPayment(func(n *testcluster.Node) {
@@ -98,7 +98,7 @@ func TestAnAttachmentPastDamageIsNotGivenUp(t *testing.T) {
 // The learner has all but the last payments, and a change of membership lies among those.
 func TestWhereverRecentDamageLiesNothingIsDroppedUnasked(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a := d.Voters[0]
 	shared, first, last := pay(1), pay(2), pay(3)
 	d.submit(shared, a, d.Learners[0])
@@ -151,7 +151,7 @@ func TestABatchThatEndsATruncatedLogIsInherited(t *testing.T) {
 }
 
 func inheritABatchWithoutItsVote(t *testing.T, damage func(raw []byte, from int) []byte) {
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	payment, index, _ := d.loseAsItSigns()
 	file, raw := logFile(d.Voters[0])
 	end := 0

@@ -24,7 +24,7 @@ import (
 
 func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.submit(client.LedgerCommand(ledger.Open{Account: 2}, ""), d.Voters...)
 	under := func(text string, c ledger.Command) client.Command {
 		return client.LedgerCommand(ledger.Referenced{Reference: ledger.Reference{Text: text}, Command: c}, "")
@@ -69,7 +69,7 @@ func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 // reuseAHoldsIndex loses a hold for account 2 under rules 3, and has the successor place one for account 1 at that index.
 // It also returns the index of a hold for account 2 that is inherited.
 func reuseAHoldsIndex(t *testing.T) (d *drill, kept, reused uint64) {
-	d = newDrill(t, testcluster.Options{ThirdRules: true})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, ThirdRules: true})
 	hold := func(to uint64) client.Command {
 		return client.LedgerCommand(ledger.Hold{To: to, Amount: 7, Timeout: time.Hour}, "")
 	}

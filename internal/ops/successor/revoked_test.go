@@ -36,7 +36,7 @@ func TestASuccessorKeepsARevocationWhoseEntryIsLost(t *testing.T) {
 	for _, knower := range []string{"a survivor", "the admin's settings", "the folder's admin"} {
 		t.Run(knower, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{})
+			d := newDrill(t, testcluster.Options{NoNotaries: true})
 			a, admin := d.Voters[0], site.UserDir(d.Dir, site.Admin)
 			eve, own, other := d.issueEve(), d.copyAdmin(), d.copyAdmin()
 			revoker := map[string]string{"a survivor": other, "the admin's settings": own, "the folder's admin": admin}[knower]
@@ -87,7 +87,7 @@ func TestASurvivorsRevocationsReachNoLaterCertificate(t *testing.T) {
 
 func TestALearnerThatWasInvitedAgainCanBeTheSource(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	d.MustRun("credentials", "delegate", "--dir", d.Dir)
 	old := d.Learners[0]
 	old.Stop()
@@ -117,7 +117,7 @@ func TestALearnerThatWasInvitedAgainCanBeTheSource(t *testing.T) {
 
 func TestFoundRefusesSettingsWhoseRevocationsItCannotTake(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.Voters[1].Kill()
 	d.Voters[2].Kill()
 	d.fenceAnew(d.Voters[0])
@@ -132,7 +132,7 @@ func TestFoundRefusesSettingsWhoseRevocationsItCannotTake(t *testing.T) {
 
 func TestSettingsOutsideTheFolderKeepWhatTheyRevokedInIt(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	own := d.copyAdmin()
 	for _, name := range []string{"eve", "fay", "gil", "hal"} { // A busy machine may not give the proof in time.
 		d.MustRun("credentials", "issue", name, "--role", "client", "--dir", d.Dir)
@@ -147,7 +147,7 @@ func TestSettingsOutsideTheFolderKeepWhatTheyRevokedInIt(t *testing.T) {
 
 func TestARevokedLearnerThatWasEnrolledCannotBeTheSource(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.MustRun("credentials", "delegate", "--dir", d.Dir)
 	enrolled := d.JoinNode("branch", pki.Learner)
 	enrolled.Start()
@@ -161,7 +161,7 @@ func TestARevokedLearnerThatWasEnrolledCannotBeTheSource(t *testing.T) {
 
 func TestNoSurvivorsListLocksOutAVoterThatKeepsItsSeat(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, learner := d.Voters[0], d.Learners[0]
 	a.Stop()
 	d.submit(pay(5), learner)
@@ -185,7 +185,7 @@ func TestNoSurvivorsListLocksOutAVoterThatKeepsItsSeat(t *testing.T) {
 
 func TestAFinishedFoundingIsNotReportedToSettingsThatKnowAnotherRevocation(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	eve, revoker := d.issueEve(), d.copyAdmin()
 	d.Voters[0].Stop()
 	d.Await(func() error {
@@ -210,7 +210,7 @@ func TestAFinishedFoundingIsNotReportedToSettingsThatKnowAnotherRevocation(t *te
 
 func TestAnAdminGivesASuccessorTheRevocationThatOnlyItsSettingsKnow(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	eve, revoker := d.issueEve(), d.copyAdmin()
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "revoke", "eve", "--connection", revoker)

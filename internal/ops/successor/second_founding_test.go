@@ -18,7 +18,7 @@ import (
 
 func TestFoundingAgainCountsNoVoteAsCertified(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a, oldest := d.Voters[0], d.Genesis.ID()
 	payment, index, paid := d.loseAsItSigns()
 	d.fence(a)
@@ -62,7 +62,7 @@ func TestFoundingAgainCountsNoVoteAsCertified(t *testing.T) {
 
 func TestAVoterThatWasFencedAgainDoesNotJoinByItsEarlierFile(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	for _, n := range d.Voters {
 		n.Stop()
 	}
@@ -86,7 +86,7 @@ func TestAVoterThatWasFencedAgainDoesNotJoinByItsEarlierFile(t *testing.T) {
 
 func TestAUsersFolderThatIsALinkGetsTheNewGenesis(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	for _, n := range d.Voters {
 		n.Stop()
 	}

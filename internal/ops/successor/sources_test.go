@@ -60,7 +60,7 @@ func (d *drill) awaitSize(n *testcluster.Node, size uint64) {
 
 func archivingDrill(t *testing.T) (d *drill, place string) {
 	place = t.TempDir()
-	d = newDrill(t, testcluster.Options{Learners: 1, Args: []string{"--archive", place}})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Args: []string{"--archive", place}})
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	return d, place
 }
@@ -135,7 +135,7 @@ func TestASuccessorStartsThoughTheLongestLogIsAtALearnerThatFeedsNoVoter(t *test
 	for name, flags := range map[string][]string{"it only dials out": {"--listen", testcluster.Loopback() + ":7400"}, "it is thin by a flag": {"--thin"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{Learners: 1})
+			d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 			a, learner := d.Voters[0], d.Learners[0]
 			a.Stop()
 			payment := client.LedgerCommand(ledger.Transfer{To: 1, Amount: 5}, "")
@@ -159,7 +159,7 @@ func TestASuccessorCopiesAWholeLogFromALearnerThatFeedsNoVoter(t *testing.T) {
 	for name, flags := range map[string][]string{"it only dials out": {"--listen", testcluster.Loopback() + ":7400"}, "it is thin by a flag": {"--thin"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{Learners: 1})
+			d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 			learner := d.Learners[0]
 			d.Fill(12, 512<<10)
 			payment := pay(5)
@@ -180,7 +180,7 @@ func TestASuccessorCopiesAWholeLogFromALearnerThatFeedsNoVoter(t *testing.T) {
 
 func TestARetiredVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, learner, next := d.Voters[0], d.Learners[0], d.AddNode("next", pki.Voter)
 	a.Stop()
 	next.Start()
@@ -199,7 +199,7 @@ func TestARetiredVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
 
 func TestARevokedVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, learner := d.Voters[0], d.Learners[0]
 	a.Stop()
 	d.submit(pay(5), learner)
@@ -219,7 +219,7 @@ func TestARevokedVoterIsNotPreferredToALearnerWithALongerLog(t *testing.T) {
 
 func TestACertificateBeatsAVoteThatASurvivorHasCarried(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, ahead := d.Voters[0], d.Learners[0]
 	ahead.Stop()
 	payment, index, paid := d.loseAsItSigns()
@@ -280,7 +280,7 @@ func TestCarriedEntriesStayWhereTheyContinueALearnerThatIsAhead(t *testing.T) {
 
 func TestASurvivorThatTookASnapshotInAStalledSuccessorIsFoundedOnAgain(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	a, learner := d.Voters[0], d.Learners[0]
 	survivors := []*testcluster.Node{a, learner}
 	d.changeMembership(d.Voters[2])
@@ -316,7 +316,7 @@ func TestASurvivorThatTookASnapshotInAStalledSuccessorIsFoundedOnAgain(t *testin
 
 func TestAFinishedFoundingIsNotReportedForAnotherArchive(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	d.fenceAnew(d.Voters[0])
 	args := d.found(d.planVoters("d", "e")...)
 	d.mustFound(args)
@@ -325,7 +325,7 @@ func TestAFinishedFoundingIsNotReportedForAnotherArchive(t *testing.T) {
 
 func TestFenceSaysThatALogHasLostItsEnd(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a := d.Voters[0]
 	d.Fill(20, 1000)
 	d.submit(pay(1), a)
@@ -410,7 +410,7 @@ func TestALookAtOneArchiveSaysNothingOfAnother(t *testing.T) {
 func TestAPrunedSurvivorWithAStaleNoteGoesByItsLog(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	learner := d.Learners[0]
 	d.Prune(1, learner)
 	learner.Stop()

@@ -74,7 +74,7 @@ func (d *drill) join(n *testcluster.Node, flags ...string) []string {
 
 func TestSuccessorInheritsTheLongestPrefix(t *testing.T) {
 	t.Parallel()
-	d := &drill{Cluster: testcluster.Start(t, testcluster.Options{Learners: 3}), t: t}
+	d := &drill{Cluster: testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 3}), t: t}
 	a, longest, ahead, rebooted := d.Voters[0], d.Learners[0], d.Learners[1], d.Learners[2]
 	d.submit(client.LedgerCommand(ledger.Open{Issuing: true}, ""))
 	d.submit(client.LedgerCommand(ledger.Open{Account: 1}, ""), a, rebooted)
@@ -135,7 +135,7 @@ func TestSuccessorInheritsTheLongestPrefix(t *testing.T) {
 
 func TestFoundRefusesFilesThatProveNothing(t *testing.T) {
 	t.Parallel()
-	d := &drill{Cluster: testcluster.Start(t, testcluster.Options{}), t: t}
+	d := &drill{Cluster: testcluster.Start(t, testcluster.Options{NoNotaries: true}), t: t}
 	d.submit(client.LedgerCommand(ledger.Open{Account: 1}, ""), d.Voters[0])
 	d.MustFail(1, []string{"successor", "fence", filepath.Join(t.TempDir(), "a.json"), "--config", d.Voters[0].Dir}, "stop that node first")
 	d.Voters[0].Stop()
@@ -160,7 +160,7 @@ func TestFoundRefusesFilesThatProveNothing(t *testing.T) {
 
 func TestEvidenceCommand(t *testing.T) {
 	t.Parallel()
-	d := &drill{Cluster: testcluster.New(t, testcluster.Options{}), t: t}
+	d := &drill{Cluster: testcluster.New(t, testcluster.Options{NoNotaries: true}), t: t}
 	log := logtest.New("evidence")
 	fork := log.Fork()
 	longer := log.Fill(5).Certificate
@@ -179,7 +179,7 @@ func TestASuccessorIsBornUnderItsAncestorsRules(t *testing.T) {
 	for name, unswitched := range map[string]bool{"new": false, "of the second release": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{Unswitched: unswitched})
+			d := newDrill(t, testcluster.Options{NoNotaries: true, Unswitched: unswitched})
 			born := d.Genesis.BirthRules()
 			d.Voters[0].Stop()
 			d.fence(d.Voters[0])

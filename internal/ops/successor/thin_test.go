@@ -29,7 +29,7 @@ func TestASuccessorIsFoundedOnAThinLearnerAlone(t *testing.T) {
 	for name, unswitched := range map[string]bool{"rules 3": false, "rules 1": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d := newDrill(t, testcluster.Options{Learners: 1, Unswitched: unswitched})
+			d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Unswitched: unswitched})
 			thin := d.Learners[0]
 			d.changeMembership(d.Voters[2])
 			payment, index := d.leaveAThinLearnerAhead()
@@ -70,7 +70,7 @@ func TestASuccessorIsFoundedOnAThinLearnerAlone(t *testing.T) {
 // leaveAPrunedThinLearner loses every voter, and fences the learner. Only the archive has an early payment of 9.
 func leaveAPrunedThinLearner(t *testing.T) (d *drill, place string, archived uint64, payment client.Command, index uint64) {
 	place = t.TempDir()
-	d = newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d = newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	thin := d.Learners[0]
 	d.makeThin(thin)
@@ -147,7 +147,7 @@ func TestAPrunedThinLearnerProvesAnArchiveThatHasNoSeals(t *testing.T) {
 func TestALaggingVoterKeepsNoUnsealedPackOutOfASuccessor(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
 	a, thin := d.Voters[0], d.Learners[0]
 	d.makeThin(thin)

@@ -32,7 +32,7 @@ func rivalVotes(s successor.Stretch, memo []byte) *successor.Stretch {
 
 func TestOnlyADecisionOutweighsASurvivorsVote(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a, c := d.Voters[0], d.Voters[2]
 	payment, index, paid := d.loseAsItSigns()
 	d.fence(a, c)

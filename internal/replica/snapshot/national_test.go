@@ -32,7 +32,7 @@ var (
 // BenchmarkNationalLedger runs three voters under transfers between uniformly drawn accounts, which is the worst case for deltas.
 // It times receipts, then a voter from a kill to voting, and then receipts while all three write whole snapshots from memory.
 func BenchmarkNationalLedger(b *testing.B) {
-	c := testcluster.Start(b, testcluster.Options{Notaries: true})
+	c := testcluster.Start(b, testcluster.Options{})
 	admin, killed := c.Client("admin"), c.Voters[2]
 	last := logtest.Must(admin.Submit(b.Context(), client.LedgerCommand(ledger.Open{Issuing: true}, "")))
 	for first := uint64(1); first <= *nationalAccounts; first += ledger.MaxOpen {

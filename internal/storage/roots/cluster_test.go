@@ -22,7 +22,7 @@ import (
 
 func startArchiving(t *testing.T, notaries bool) (c *testcluster.Cluster, place string) {
 	place = t.TempDir()
-	c = testcluster.Start(t, testcluster.Options{Learners: 1, Notaries: notaries, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c = testcluster.Start(t, testcluster.Options{Learners: 1, NoNotaries: !notaries, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", place)
 	return c, place
 }

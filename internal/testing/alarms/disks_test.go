@@ -83,7 +83,7 @@ func TestADiskThatFailsAWrite(t *testing.T) {
 
 func TestANotarysDiskThatFails(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Notaries: true})
+	c := testcluster.Start(t, testcluster.Options{})
 	c.Notaries[1].Stop()
 	running := newHost(t, c, c.Notaries[1])
 	running.role = pki.Notary

@@ -105,8 +105,12 @@ func (h *host) slow(operation string, by time.Duration) {
 
 // hostVoter starts a cluster, and moves its first voter into the test's process.
 func hostVoter(t *testing.T) (*testcluster.Cluster, *host) {
+	return hostVoterOf(t, testcluster.Options{})
+}
+
+func hostVoterOf(t *testing.T, options testcluster.Options) (*testcluster.Cluster, *host) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, options)
 	c.Voters[0].Stop()
 	a := newHost(t, c, c.Voters[0])
 	a.start()

@@ -147,7 +147,7 @@ func TestASecondProcessWithAVotersCredential(t *testing.T) {
 
 func TestALearnerThatHasServedAnotherHistory(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Learners: 1, Unattended: true})
+	c := testcluster.New(t, testcluster.Options{Learners: 1, NoNotaries: true, Unattended: true})
 	learner, virgin := c.Learners[0], t.TempDir()
 	live := func(commands int) {
 		for _, n := range c.Voters {

@@ -46,7 +46,7 @@ func fillPastSnapshots(c *testcluster.Cluster) {
 
 func TestNothingIsPrunedIntoAnEmptyMountPoint(t *testing.T) {
 	t.Parallel()
-	c, volume := testcluster.New(t, testcluster.Options{}), t.TempDir()
+	c, volume := testcluster.New(t, testcluster.Options{NoNotaries: true}), t.TempDir()
 	var mountPoints []string
 	for i, n := range c.Voters {
 		mountPoints = append(mountPoints, t.TempDir())
@@ -160,7 +160,7 @@ func TestBarrierReadsAloneLetRetentionAct(t *testing.T) {
 func TestLearnersReadBackWhatTheyPruneAndEachObjectIsStoredOnce(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
-	c := testcluster.New(t, testcluster.Options{Learners: 3})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Learners: 3})
 	flags := []string{"--archive", server.Location, "--retain", "1MiB"}
 	for _, n := range c.Voters {
 		n.Start(flags...)
@@ -259,7 +259,7 @@ func TestALearnerWithNoSettingsMendsFromTheArchiveWhatItsStateNeeds(t *testing.T
 func TestAVoterThatCannotOpenTheClustersArchiveSaysSoAndTriesAgain(t *testing.T) {
 	s3test.SetKeys(t)
 	server, profile := s3test.NewMock(t), filepath.Join(t.TempDir(), "credentials")
-	c := testcluster.New(t, testcluster.Options{})
+	c := testcluster.New(t, testcluster.Options{NoNotaries: true})
 	for _, n := range c.Voters[1:] {
 		n.Start("--archive", server.Location)
 	}

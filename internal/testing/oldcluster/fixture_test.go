@@ -29,7 +29,7 @@ func startOld(t *testing.T, learners int) *old {
 
 func newOld(t *testing.T, learners int) *old {
 	t.Helper()
-	return newOldWith(t, testcluster.Options{Learners: learners, Horizon: 5 * time.Second})
+	return newOldWith(t, testcluster.Options{NoNotaries: true, Learners: learners, Horizon: 5 * time.Second})
 }
 
 func newOldWith(t *testing.T, options testcluster.Options) *old {

@@ -154,7 +154,7 @@ func TestARunningOutgoingVoterSaysThatItsDiskMayGo(t *testing.T) {
 
 func TestADiskIsReleasedOnlyWhileTwoOtherVotersHoldItsLog(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	a, b, learner := c.Voters[0], c.Voters[1], c.Learners[0]
 	c.MustRun("open", "1")
 	for _, node := range []string{a.Name, learner.Name, learner.Address} {
@@ -186,7 +186,7 @@ func TestAVoterWithDamageThatItHasNotFoundIsNoCopy(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"release", "restore"} {
 		t.Run(how, func(t *testing.T) {
-			c := newOldWith(t, testcluster.Options{})
+			c := newOldWith(t, testcluster.Options{NoNotaries: true})
 			c.retaining = nil
 			a, backup := c.Voters[0], filepath.Join(t.TempDir(), "backup")
 			c.start(t)
@@ -247,7 +247,7 @@ func TestALearnersDiskIsKeptForALostRangeThatNoVoterHolds(t *testing.T) {
 func TestADiskIsReleasedOnlyWhileTheS3ServerGivesItsEntries(t *testing.T) {
 	s3test.SetKeys(t)
 	server := s3test.NewMock(t)
-	c := &old{Cluster: testcluster.New(t, testcluster.Options{Horizon: 5 * time.Second}), archive: server.Location}
+	c := &old{Cluster: testcluster.New(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second}), archive: server.Location}
 	c.retaining = []string{"--archive", c.archive, "--retain", "1MiB"}
 	c.start(t)
 	a := c.Voters[0]

@@ -27,7 +27,7 @@ func TestNodesGoOnFromEachReleasesData(t *testing.T) {
 }
 
 func goOnFrom(t *testing.T, release string, signal syscall.Signal) {
-	r := startReleased(t, release, testcluster.Options{})
+	r := startReleased(t, release, testcluster.Options{NoNotaries: true})
 	hasReferences := release != testprogram.Release1
 	today := time.Now().UTC().Format(time.DateOnly)
 	invoice := []string{"transfer", "2", "3", "25"}

@@ -21,7 +21,7 @@ var undatedInvoice = []string{"transfer", "2", "3", "25", "--reference", "invoic
 // startNotarised has the last release fill a cluster with notaries, an archive, a pruned log, two holds, an open batch and a backup.
 func startNotarised(t *testing.T) *released {
 	t.Parallel()
-	r := startReleased(t, testprogram.Release4, testcluster.Options{Notaries: true, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	r := startReleased(t, testprogram.Release4, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	r.run("open", "1", "--issuing")
 	r.run("open", "2", "--amount", "900", "--from", "1")
 	r.run("open", "3")
@@ -110,7 +110,7 @@ func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.
 
 func TestAnUpgradeIsNotFinishedBesideANotaryThatGivesNoVeto(t *testing.T) {
 	t.Parallel()
-	r := startReleased(t, testprogram.Release4, testcluster.Options{Notaries: true})
+	r := startReleased(t, testprogram.Release4, testcluster.Options{})
 	old, others := r.Notaries[0], r.processes()[1:]
 	r.stop(syscall.SIGTERM, others...)
 	for _, n := range others {

@@ -35,7 +35,7 @@ func startReleased(t *testing.T, release string, options testcluster.Options) *r
 	args := []string{"init", r.Dir, "--learner", r.Learners[0].Name + "=" + r.Learners[0].Address}
 	for i, n := range r.Voters {
 		args = append(args, "--voter", n.Name+"="+n.Address)
-		if options.Notaries {
+		if !options.NoNotaries {
 			args = append(args, "--notary", n.Name+"="+r.Notaries[i].Address)
 		}
 	}
@@ -46,7 +46,7 @@ func startReleased(t *testing.T, release string, options testcluster.Options) *r
 	for _, n := range r.processes() {
 		r.start(n)
 	}
-	if release != testprogram.Release1 && !options.Notaries {
+	if release != testprogram.Release1 && options.NoNotaries {
 		r.Await(func() error { return r.try("resume", "--never-restored", "--old-host-off", "--no-witnesses") })
 	}
 	r.run("status", "--wait")

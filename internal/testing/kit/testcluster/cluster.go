@@ -10,10 +10,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,14 +21,11 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/cli"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
-	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
 	"tally/internal/testing/kit/counter"
 	"tally/verify"
 )
@@ -46,22 +43,22 @@ func init() {
 // Patience bounds every wait. It is long, so that only a real stall fails a test on a busy machine.
 const Patience = 2 * time.Minute
 
-// Options describes a cluster. The zero value is three voters, a, b and c.
+// Options describes a cluster. The zero value is three voters, a, b and c, each with its notary.
 type Options struct {
 	Learners int      // named learner-1, learner-2, ...
 	Clients  []string // users with the client role; "admin" is always there, and is the issuer
 	Horizon  time.Duration
 	Machine  string   // the genesis file's; for counter.Name, give the nodes a counter.Flag
 	Args     []string // more flags for every node
-	// Notaries gives each voter one, so that the first start needs no operator.
-	Notaries bool
-	// Unattended leaves it to the test to resume the cluster at its first start.
+	// NoNotaries is for tests of what only a cluster without them does, such as waiting for an operator after a power cut.
+	NoNotaries bool
+	// Unattended leaves it to the test to resume such a cluster at its first start.
 	Unattended bool
-	// Unswitched gives it a genesis like one of the second release, so that it runs rules 1 until its upgrade is finished.
+	// Unswitched gives it a genesis like one of the second release, so that it runs rules 1, with no notaries, until its upgrade is finished.
 	Unswitched bool
-	// SecondRules gives it a genesis like one of the third release, so that it runs rules 2 until its upgrade is finished.
+	// SecondRules gives it a genesis like one of the third release, so that it runs rules 2, with no notaries, until its upgrade is finished.
 	SecondRules bool
-	// ThirdRules gives it a genesis like one of 9981875a, so that it runs rules 3 until its upgrade is finished.
+	// ThirdRules gives it a genesis like one of 9981875a, so that it runs rules 3, with no notaries, until its upgrade is finished.
 	ThirdRules bool
 	// FourthRules gives it a genesis like one of e0dc65d7, so that it runs rules 4 until its upgrade is finished.
 	FourthRules bool
@@ -93,7 +90,7 @@ type Cluster struct {
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)
-	for _, n := range c.nodes {
+	for _, n := range slices.Concat(c.Voters, c.Learners) {
 		n.Start()
 	}
 	for _, n := range c.nodes {
@@ -107,7 +104,7 @@ func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	awaitPlace(t)
 	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
-	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon, Machine: options.Machine}
+	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon, Machine: options.Machine, Nonce: options.nonce()}
 	for _, name := range []string{"a", "b", "c"} {
 		n := c.newNode(name, pki.Voter)
 		c.Voters, plan.Voters = append(c.Voters, n), append(plan.Voters, site.Node{Name: name, Address: n.Address})
@@ -116,46 +113,35 @@ func New(t testing.TB, options Options) *Cluster {
 		n := c.newNode(fmt.Sprintf("learner-%d", i+1), pki.Learner)
 		c.Learners, plan.Learners = append(c.Learners, n), append(plan.Learners, site.Node{Name: n.Name, Address: n.Address})
 	}
-	if options.Notaries {
+	if !options.NoNotaries && !options.Unswitched && !options.SecondRules && !options.ThirdRules {
 		c.unattended, plan.Notaries = true, site.Notaries{}
 		for _, voter := range c.Voters {
 			n := c.newNode(site.NotaryName(voter.Name), pki.Notary)
-			c.Notaries, plan.Notaries[voter.Name] = append(c.Notaries, n), n.Address
+			c.Notaries, plan.Notaries[voter.Name], voter.firstNotary = append(c.Notaries, n), n.Address, n
 		}
 	}
 	_, err := site.Init(c.Dir, plan)
 	c.must(err)
 	c.Reload()
-	switch {
-	case options.Unswitched:
-		c.setNonce("\x01")
-	case options.SecondRules:
-		c.setNonce("rules 2\n")
-	case options.ThirdRules:
-		c.setNonce("rules 2\nrules 3\n")
-	case options.FourthRules:
-		c.setNonce("rules 2\nrules 3\nand 4\n")
-	case options.FifthRules:
-		c.setNonce("rules 2\nrules 3\nand 4\n& 5\n")
-	}
 	t.Cleanup(c.end)
 	return c
 }
 
-func (c *Cluster) setNonce(start string) {
-	genesis := c.Genesis
-	genesis.Nonce = verify.Hash{}
-	copy(genesis.Nonce[:], start)
-	c.must(filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Name() != "genesis.json" {
-			return err
-		}
-		return jsonfile.Write(path, genesis, 0o600)
-	}))
-	for _, n := range c.Voters {
-		c.must(store.Reserve(disk.OS{}, n.DataDir, genesis.ID()))
+// nonce is like that of the earlier release which the options name, or zero.
+func (o Options) nonce() (nonce verify.Hash) {
+	switch {
+	case o.Unswitched:
+		copy(nonce[:], "\x01")
+	case o.SecondRules:
+		copy(nonce[:], "rules 2\n")
+	case o.ThirdRules:
+		copy(nonce[:], "rules 2\nrules 3\n")
+	case o.FourthRules:
+		copy(nonce[:], "rules 2\nrules 3\nand 4\n")
+	case o.FifthRules:
+		copy(nonce[:], "rules 2\nrules 3\nand 4\n& 5\n")
 	}
-	c.Reload()
+	return nonce
 }
 
 // Loopback returns a random address of 127.0.0.0/8. Outgoing connections take their ports from 127.0.0.1, so
@@ -197,6 +183,18 @@ func (c *Cluster) end() {
 	for _, n := range c.nodes {
 		n.end()
 	}
+	c.keepIfFailed()
+}
+
+// keepIfFailed copies a failed test's cluster, with its nodes' logs and data, into the folder that TALLY_KEEP_FAILED names.
+func (c *Cluster) keepIfFailed() {
+	parent := os.Getenv("TALLY_KEEP_FAILED")
+	if parent == "" || !c.t.Failed() {
+		return
+	}
+	kept := filepath.Join(parent, c.t.Name(), filepath.Base(c.Dir))
+	err := errors.Join(os.MkdirAll(filepath.Dir(kept), 0o700), exec.CommandContext(context.Background(), "cp", "-a", c.Dir, kept).Run())
+	c.t.Logf("the cluster's folder is kept in %s (errors: %v)", kept, err)
 }
 
 // Node returns the node with this name.

@@ -28,8 +28,10 @@ type Node struct {
 	role    pki.Roles
 	userDir string // of a branch
 	cluster *Cluster
-	process *child.Process // nil while it is meant to be down
-	logged  int            // the log's length when that process was started
+	// firstNotary is the notary that a first voter was made with.
+	firstNotary *Node
+	process     *child.Process // nil while it is meant to be down
+	logged      int            // the log's length when that process was started
 }
 
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
@@ -45,9 +47,12 @@ func (n *Node) commandLine() []string {
 	return slices.Concat(args, []string{"--mark-dir", n.MarkDir}, n.cluster.args)
 }
 
-// Start starts the node with any extra flags, and does not wait for it.
+// Start starts the node with any extra flags, and does not wait for it. A voter also starts its notary, if that has never run.
 func (n *Node) Start(args ...string) {
 	n.cluster.t.Helper()
+	if notary := n.firstNotary; notary != nil && notary.process == nil && notary.Log() == "" {
+		notary.Start()
+	}
 	var err error
 	args = append(n.commandLine(), args...)
 	n.logged = len(n.Log())
