@@ -7,7 +7,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 [promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md), [promises-at-b15561f](promises-at-b15561f.md) and [promises-at-842c718](promises-at-842c718.md) after some of them.
 
 [second-bug-round](second-bug-round.md) says who tested e0dc65d7 and its fixes, and what they found. [promises-at-e0dc65d7](promises-at-e0dc65d7.md) has a verdict for each promise before those fixes, and [promises-at-48a8dd1d](promises-at-48a8dd1d.md) after the first of them. [promises-at-40ff5f44](promises-at-40ff5f44.md) is the latest. [listed-keys](listed-keys.md) says why the log lists every key. [limits](limits.md) argues each limit, and [loosened-tests](loosened-tests.md) and [review-of-changed-tests](review-of-changed-tests.md) say which tests are milder than they were.
-[set-aside/](set-aside/README.md) describes features and speed work that are not in the product, and [ci-that-fails-only-for-a-bug](ci-that-fails-only-for-a-bug.md) lists every full run of CI since.
+[set-aside](set-aside.md) and [the-merge](the-merge.md) tell of features and speed work that were taken out and brought back, and [ci-that-fails-only-for-a-bug](ci-that-fails-only-for-a-bug.md) lists every full run of CI since.
 
 ## Agreement
 
@@ -22,6 +22,12 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [checksums](checksums.md) | Guarding a command against flipped bits | |
 | [boots-and-keys](boots-and-keys.md) | Lanes' boots, keeping a key, and what counts as lost | |
 | [the-lent-id-window](the-lent-id-window.md) | The ids that a voter borrows with a snapshot | |
+| [cheaper-cuts](cheaper-cuts.md) | Making a cut cheaper, and what that did not gain | |
+| [run-to-completion](run-to-completion.md) | The waits on a vote's way | |
+| [a-votes-way-to-the-disk](a-votes-way-to-the-disk.md) | A vote's way to the disk | |
+| [a-voter-that-falters](a-voter-that-falters.md) | A voter that falters | |
+| [three-trips-and-jitter](three-trips-and-jitter.md) | A takeover in three trips, and timeouts that follow jitter | **In part left out** of [the merge](the-merge.md). |
+| [a-larger-id-window](a-larger-id-window.md) | A larger id window, and a quicker start | |
 
 ## Recovery and membership
 
@@ -29,7 +35,6 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | **In part replaced.** With [notaries](notaries.md) it does not. |
 | [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | |
-| [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | |
 | [running-a-notary](running-a-notary.md) | A notary's process: its files, how its voter finds it, and its credentials | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
@@ -37,6 +42,9 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [a-swap-without-a-gap](a-swap-without-a-gap.md) | Connecting to the newcomer first | |
 | [successor](successor.md) | Going on after two voters are lost | |
 | [proved-prefixes-and-holes](proved-prefixes-and-holes.md) | Founding on one history only, and around lost entries | |
+| [a-returning-voter](a-returning-voter.md) | A returning voter | |
+| [quick-sources](quick-sources.md) | Fetching from whichever source is free | |
+| [a-shorter-restore](a-shorter-restore.md) | A shorter restore | **In part left out** of [the merge](the-merge.md). |
 
 ## Links
 
@@ -46,6 +54,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [link-congestion](link-congestion.md) | Telling congestion from loss | |
 | [congestion-control](congestion-control.md) | CUBIC, and BBR under loss, for what stays on TCP | |
 | [gathered-tls-writes](gathered-tls-writes.md) | One system call for many TLS records | |
+| [a-busy-links-goroutine](a-busy-links-goroutine.md) | A busy link's goroutine | |
 
 ## Clients and load
 
@@ -60,6 +69,12 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [full-links-and-disks](full-links-and-disks.md) | Using what a full link or disk can carry | |
 | [single-calls](single-calls.md) | The cost of one call over gRPC and JSON | |
 | [sharing-a-node](sharing-a-node.md) | Budgets by name, so that no caller hurts the rest | |
+| [admission-by-rate](admission-by-rate.md) | A window that is guarded by the log's rate | |
+| [a-slow-spell-that-stays](a-slow-spell-that-stays.md) | A slow spell that stays | |
+| [a-commands-way-in-and-out](a-commands-way-in-and-out.md) | A command's way from its client to the lane, and back | |
+| [crowds](crowds.md) | Crowds that connect, and crowds that lack time | |
+| [what-a-crowd-costs](what-a-crowd-costs.md) | What a crowd's command costs, and what limits the peak | |
+| [member-clients](member-clients.md) | Clients for Java, Python and Node | |
 
 ## The feed
 
@@ -73,6 +88,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [relay-repair](relay-repair.md) | How the tree noticed and repaired a fault | **Replaced** by [stripes](a-striped-feed.md). |
 | [bridging-a-stall](bridging-a-stall.md) | A standby connection past a late parent | **Replaced** by [stripes](a-striped-feed.md). |
 | [a-herd-on-one-machine](a-herd-on-one-machine.md) | Learners that read their host's load | **Replaced** by [a backlog down the stripes](a-striped-feed.md#a-herd). |
+| [stuck-learners](stuck-learners.md) | Three learners of 400 that stopped for good | |
 
 ## Storage
 
@@ -103,6 +119,9 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [verifier-review](verifier-review.md) | What reading the verifier line by line found | |
 | [audit-speed](audit-speed.md) | Keeping all but the replay off its core | |
 | [believing-an-answer](believing-an-answer.md) | One rule for every read: a proof, two voters, or a refusal | |
+| [a-national-ledger](a-national-ledger.md) | A national ledger | |
+| [branches](branches.md) | A branch follows one hash chain of its owner's lines | |
+| [a-branch-and-its-disk](a-branch-and-its-disk.md) | No answer of a branch rests on its disk's word | |
 
 ## The ledger
 
@@ -119,6 +138,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | **Replaced** by [named-batches](named-batches.md). |
 | [bulk-files](bulk-files.md) | Why contents may refuse a line, and never skip one | **Replaced** by [named-batches](named-batches.md). |
 | [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **Replaced** by [named-batches](named-batches.md). |
+| [references-on-disk](references-on-disk.md) | Old references on the voters' disks | |
+| [audit-queries](audit-queries.md) | Postings, lists of accounts, and an export to PostgreSQL | |
 
 ## Operating
 
@@ -129,6 +150,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [enrolment](enrolment.md) | Tokens, and trust that only moves forwards | |
 | [status-page](status-page.md) | Who serves it | |
 | [defaults-reviewed](defaults-reviewed.md) | Defaults that a review found unsafe | |
+| [surroundings](surroundings.md) | Balancers, supervisors and accidents of hosts | **In part left out** of [the merge](the-merge.md). |
+| [stages](stages.md) | Timing a command by stage | |
 
 ## Speed and size
 
@@ -147,6 +170,13 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [pool-runs](pool-runs.md) | Up to 1,000 machines, with the relay tree; the reports are in [pool/](pool) | |
 | [peer-settings](peer-settings.md) | How the other systems were set up | |
 | [redesign](redesign.md) | Folders, lines and constants before and after, and what each deletion cost | |
+| [after-the-certificate](after-the-certificate.md) | What a node does after the certificate | |
+| [the-applying-goroutine](the-applying-goroutine.md) | The applying goroutine | |
+| [sixteen-hashes-at-a-time](sixteen-hashes-at-a-time.md) | Sixteen hashes at a time | |
+| [main-job-on-machines](main-job-on-machines.md) | The main job on separate machines | |
+| [ready-for-400](ready-for-400.md) | The events of `kestrel`, and 400 learners | |
+| [the-worst-seconds](the-worst-seconds.md) | The worst seconds of `kestrel` | |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Figures of earlier builds | |
 
 ## Testing
 
@@ -171,3 +201,16 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [failures-under-load](failures-under-load.md) | Four tests that failed once on a starved host, and a revoked learner that came back | |
 | [checks-side-by-side](checks-side-by-side.md) | How the checks were made to fit in a quarter of an hour | |
 | [testing-notaries](testing-notaries.md) | Accidents on real processes with notaries, what they broke, and the fault tests that changed | |
+| [checking-the-promises](checking-the-promises.md) | Checking the promises from outside, under rules 4 | |
+| [promises-at-bb36b006](promises-at-bb36b006.md) | The promises at bb36b006 | |
+| [testing-branches](testing-branches.md) | Testing branches, `tally follow` and joint proofs | |
+| [testing-the-voting-path](testing-the-voting-path.md) | Testing the voting path | |
+| [testing-references](testing-references.md) | Trying to book an old reference twice | |
+| [testing-spares-and-faltering](testing-spares-and-faltering.md) | Testing spares, faltering voters and witnesses | |
+| [testing-the-fetch](testing-the-fetch.md) | Testing a voter's fetch from several sources | |
+| [testing-keys](testing-keys.md) | Testing the list of keys | |
+| [testing-the-upgrade](testing-the-upgrade.md) | Testing the upgrade | |
+| [testing-clients](testing-clients.md) | Testing the clients for Java, Python and Node | |
+| [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
+| [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
+| [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | |

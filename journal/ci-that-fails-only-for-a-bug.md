@@ -1,6 +1,6 @@
 # A CI that fails only for a bug
 
-CI refused [three submissions in a row](set-aside/README.md), each for other tests. It ran six lanes and the compiler at once.
+CI refused [three submissions in a row](set-aside.md), each for other tests. It ran six lanes and the compiler at once.
 
 ## What changed
 

@@ -1,6 +1,6 @@
 # A key counts while the log lists it
 
-This was first built in [work that was set aside](set-aside/README.md), and [tested there](set-aside/testing-keys.md). It was ported without that work's viewers and labelled names. The measurements are of that build, and were not repeated.
+This was first built in [work that was set aside](set-aside.md), and [tested there](testing-keys.md). It was ported without that work's viewers and labelled names. The measurements are of that build, and were not repeated.
 
 ## Problem
 

@@ -24,7 +24,7 @@ No run lost a receipt, forked, or showed a false entry, result or balance.
 
 **The late answers.** Three runs failed on calls and recoveries that came late, and one of them also on one entry's date. Each shared its three cores with other clusters of mine. The fourth passed when it ran again alone, and so did another run with wrong clocks. The second and third were not repeated, so starvation is the likely cause there, and not a proved one.
 
-"Held" means only that the record has no counterexample. Promises that share a check share its count. The last column names bugs that break the promise outside the record. Those in bold are new, and have scripts here. The others are from /work/shared/bugs, and were not run again.
+"Held" means only that the record has no counterexample. Promises that share a check share its count. The last column names bugs that break the promise outside the record. Those in bold are new, and have scripts here. The others were known before, and were not run again.
 
 | promise | in the record | broken elsewhere by |
 |---|---|---|

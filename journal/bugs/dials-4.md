@@ -1,6 +1,6 @@
 # dials-4: two healthy voters saved nothing beside a third that they could not call
 
-Fixed, under rules 3 and later. The fix is ported from [the work that was set aside](../set-aside/README.md).
+Fixed, under rules 3 and later. The fix is ported from [the work that was set aside](../set-aside.md).
 
 - **Found by** a model tester of the core, under random faults.
 - **How it showed.** A firewall dropped new connections to one voter, and the other two restarted. They stayed "catching up" until the third was paused.

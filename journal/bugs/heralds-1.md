@@ -13,4 +13,4 @@
   `TestALearnerWaitsForAHolderThatIsSlowToAnswer` and `TestAHolderThatAnswersLateHasTheUsualTimeToSend` fail without that.
 - **Its cost.** Beside a learner that is paused, or whose packets are dropped, a snapshot waits for the dial's 10 s, not 4.
 
-The last fix was ported from the [work that is set aside](../set-aside/README.md), once its tests had failed without it. The tester's case on real processes was not run again.
+The last fix was ported from the [work that is set aside](../set-aside.md), once its tests had failed without it. The tester's case on real processes was not run again.

@@ -10,4 +10,4 @@ It is what was left of [couriers-1](couriers-1.md).
 - **Cost.** A relay whose narrow link delays its own reports gets one more try. One that is stopped twice in ten minutes may wait out the second penalty.
 - **Test.** `TestARelayThatReturnsBeforeItIsAwayIsNotSlow` and `TestASilenceExcusesOnlyTheFirstOfTwoDemotions` in `internal/feed/roster`.
 
-The last fix was ported from the [work that is set aside](../set-aside/README.md), once its tests had failed without it. The tester's case on real processes was not run again.
+The last fix was ported from the [work that is set aside](../set-aside.md), once its tests had failed without it. The tester's case on real processes was not run again.

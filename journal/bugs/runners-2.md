@@ -1,6 +1,6 @@
 # runners-2: while the archive hangs, cancelled reads make other reads fail
 
-Fixed, at the second try, which is ported from [the work that was set aside](../set-aside/README.md). Its test was seen to fail before the port.
+Fixed, at the second try, which is ported from [the work that was set aside](../set-aside.md). Its test was seen to fail before the port.
 
 - **Found by** a model tester of the newest fixes of the client and of `tally bulk`.
 - **How it showed.** With the S3 server paused, a service cancelled 60 reads of an old entry a second. Over a third of its reads of new entries then failed with `ErrFull`.

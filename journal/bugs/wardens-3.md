@@ -14,4 +14,4 @@ Keeping it only for a relay that went on reporting after its demotion would let 
 
 **Cost.** A slow relay that is moved to a better host without an absence also waits out its ten minutes.
 
-The last fix was ported from the [work that is set aside](../set-aside/README.md), once its tests had failed without it. The tester's case on real processes was not run again.
+The last fix was ported from the [work that is set aside](../set-aside.md), once its tests had failed without it. The tester's case on real processes was not run again.

@@ -1,10 +1,8 @@
 # unsearched-1: a batch from before the first run gets `too_old`
 
-> This entry describes [code that is set aside](README.md), in commit f68490b8. It is not in the product.
-
 Fixed. A new reference was refused once, and nothing was booked twice.
 
-- **Found by** a model tester, in the code and then [on real processes](testing-references.md).
+- **Found by** a model tester, in the code and then [on real processes](../testing-references.md).
 - **How it showed.** A voter sealed a payment and was paused. `recent_references` was lowered, and the first run left memory. When the voter woke, the payment was logged as `too_old`.
 - **Cause.** Only a search gave a batch an expiry, and batches carried searches only from four million references before the first run. `upgrade finish`, `tally bounds` and heavy traffic all skip that margin.
 - **Fix.** The ordering state notes the log's first claim of a run. From then on a cut skips a batch that has a reference and no search, and its clients send again under the same ids. The margin is gone.
