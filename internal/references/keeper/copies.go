@@ -23,6 +23,7 @@ type source struct {
 }
 
 // sources are the other voters, the archive, and a few nodes that may have been voters or be restored from one's backup.
+// The last is this voter's own file, in case it was only unreadable for a time.
 func (k *Keeper) sources() (sources []source) {
 	const others = 8
 	node := func(address string) source {
@@ -46,7 +47,7 @@ func (k *Keeper) sources() (sources []source) {
 	for _, address := range rest[:min(len(rest), others)] {
 		sources = append(sources, node(address))
 	}
-	return sources
+	return append(sources, source{"its own damaged file", func(_ context.Context, id runs.ID) ([]byte, error) { return k.folder.ReadAside(id) }})
 }
 
 // fetchMissing gets the stored runs that have no file, but for those that this voter is about to write itself.
@@ -123,7 +124,9 @@ func (r *archiver) save(ctx context.Context, c *references.Catalog) {
 			r.unarchived.note(fmt.Errorf("run %d is not in the archive: %w", id.Number, err))
 			return
 		}
-		r.seen[id] = time.Now()
+		if r.seen[id] = time.Now(); !before { // A voter that restarts more often than it compares still gets to every run.
+			r.seen[id] = time.Now().Add(-rand.N(compareAgain))
+		}
 	}
 }
 

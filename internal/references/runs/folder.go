@@ -26,7 +26,7 @@ import (
 
 // Folder is the runs in one folder, with their indexes. It is safe for concurrent use.
 type Folder struct {
-	// Damaged, if set, is told of each damage that is found. The file is then deleted, or the index dropped.
+	// Damaged, if set, is told of each damage that is found. The file is then put aside, or the index dropped.
 	// Without it the folder only reports errors, as a reader of another's files must.
 	Damaged func(error)
 
@@ -38,20 +38,25 @@ type Folder struct {
 
 	mu      sync.Mutex
 	present map[ID]bool
+	aside   map[ID]bool              // the runs that have a damaged file
 	indexes atomic.Pointer[[]*index] // in order, and apart; changed under mu
 }
 
 // NewFolder touches no file. Scan finds those that are there.
 func NewFolder(fsys disk.FS, dir string) *Folder {
-	f := &Folder{fs: fsys, dir: dir, readers: make(chan struct{}, 16*readersEach), present: map[ID]bool{}}
+	f := &Folder{fs: fsys, dir: dir, readers: make(chan struct{}, 16*readersEach), present: map[ID]bool{}, aside: map[ID]bool{}}
 	f.indexes.Store(new([]*index))
 	return f
 }
 
 func (f *Folder) path(id ID) string { return filepath.Join(f.dir, id.String()) }
 
-// Scan notes which files are there, and deletes those that Save left unfinished. A file that appears after the first scan
-// counts only once it has its end. An operator may still be copying it in, and it would be deleted as damaged.
+// damagedSuffix ends the name of a file that was found damaged, which stays until a sound copy has come. It may be the last
+// copy, with only one bad page or behind a read error that passes.
+const damagedSuffix = ".damaged"
+
+// Scan notes which files are there, once they are durable, and deletes those that Save left unfinished. A file that appears
+// after the first scan counts only once it has its end. An operator may still be copying it in, and it would be taken for damaged.
 func (f *Folder) Scan() error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
@@ -59,19 +64,29 @@ func (f *Folder) Scan() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	present := map[ID]bool{}
+	present, aside, foreign := map[ID]bool{}, map[ID]bool{}, false
 	for _, file := range files {
 		name, unfinished := strings.CutSuffix(file.Name, disk.TempSuffix)
-		if id, isRun := ParseID(name); isRun && unfinished {
+		name, damaged := strings.CutSuffix(name, damagedSuffix)
+		switch id, isRun := ParseID(name); {
+		case !isRun:
+		case unfinished:
 			_ = f.fs.Remove(filepath.Join(f.dir, file.Name)) // The next scan tries again.
-		} else if isRun && (!f.scanned || f.Has(id) || f.hasEnd(id, file.Size)) {
-			present[id] = true
+		case damaged:
+			aside[id] = true
+		case !f.scanned || f.Has(id) || f.hasEnd(id, file.Size):
+			present[id], foreign = true, foreign || !f.Has(id)
+		}
+	}
+	if foreign { // Neither cp nor a process that was killed has synced its files.
+		if err := disk.SyncTree(f.fs, f.dir); err != nil {
+			return err
 		}
 	}
 	f.scanned = true
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.present = present
+	f.present, f.aside = present, aside
 	return nil
 }
 
@@ -119,16 +134,22 @@ func (f *Folder) Save(id ID, data []byte) error {
 	if err := disk.WriteFile(f.fs, f.path(id), data); err != nil {
 		return err
 	}
+	_ = f.removeAside(id) // Prune deletes it with the run at the latest.
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.present[id] = true
 	return nil
 }
 
+// ReadAside gives the file of a run that was found damaged, unchecked.
+func (f *Folder) ReadAside(id ID) ([]byte, error) {
+	return disk.ReadFile(disk.Uncached{FS: f.fs}, f.path(id)+damagedSuffix)
+}
+
 // Read gives a run's whole file from the disk itself, once it has proved it. It takes so many bytes a second at most.
 func (f *Folder) Read(ctx context.Context, id ID, rate int) (data []byte, err error) {
 	defer func() { err = f.blame(id, err) }()
-	file, err := disk.Open(f.fs, f.path(id))
+	file, err := disk.Open(disk.Uncached{FS: f.fs}, f.path(id))
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +158,6 @@ func (f *Folder) Read(ctx context.Context, id ID, rate int) (data []byte, err er
 	if err != nil || size > MaxSize {
 		return nil, cmp.Or(err, ErrDamaged)
 	}
-	file.Evict(0, 0)
 	data = make([]byte, size)
 	for at, began := 0, time.Now(); at < len(data); at += disk.Piece {
 		if at > 0 && !wait.Sleep(ctx, time.Duration(at)*time.Second/time.Duration(rate)-time.Since(began)) {
@@ -161,7 +181,7 @@ func (f *Folder) blame(id ID, err error) error {
 	}
 	err = fmt.Errorf("run %d: %w", id.Number, err)
 	if f.Damaged != nil && IsDamage(err) && f.Has(id) {
-		f.Damaged(errors.Join(err, f.remove(id)))
+		f.Damaged(errors.Join(err, f.putAside(id)))
 	}
 	return err
 }
@@ -171,16 +191,42 @@ func IsDamage(err error) bool {
 	return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || disk.IsUnreadable(err)
 }
 
+func (f *Folder) putAside(id ID) error {
+	f.writing.Lock()
+	defer f.writing.Unlock()
+	f.mu.Lock()
+	delete(f.present, id)
+	f.aside[id] = true
+	f.mu.Unlock()
+	return unlessGone(f.fs.Rename(f.path(id), f.path(id)+damagedSuffix))
+}
+
+// removeAside is for a caller that holds writing.
+func (f *Folder) removeAside(id ID) error {
+	f.mu.Lock()
+	had := f.aside[id]
+	delete(f.aside, id)
+	f.mu.Unlock()
+	if !had {
+		return nil
+	}
+	return unlessGone(f.fs.Remove(f.path(id) + damagedSuffix))
+}
+
 func (f *Folder) remove(id ID) error {
 	f.writing.Lock()
 	defer f.writing.Unlock()
 	f.mu.Lock()
 	delete(f.present, id)
 	f.mu.Unlock()
-	if err := f.fs.Remove(f.path(id)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	return errors.Join(unlessGone(f.fs.Remove(f.path(id))), f.removeAside(id))
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return err
 }
 
 // Prune deletes the files and indexes of runs that a catalog has forgotten, or has under other roots.
@@ -193,9 +239,9 @@ func (f *Folder) Prune(c *references.Catalog) (err error) {
 		return x.next() <= c.First || slices.ContainsFunc(x.files, func(file *file) bool { return other(file.ID) })
 	})
 	f.mu.Lock()
-	present := slices.Collect(maps.Keys(f.present))
+	held := slices.AppendSeq(slices.Collect(maps.Keys(f.present)), maps.Keys(f.aside))
 	f.mu.Unlock()
-	for _, id := range present {
+	for _, id := range held {
 		if id.Number < c.First || other(id) {
 			err = errors.Join(err, f.remove(id))
 		}

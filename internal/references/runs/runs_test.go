@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"tally/internal/references"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 )
 
 func randomRows(random *rand.Rand, count int) []references.Row {
@@ -284,5 +286,63 @@ func TestAFileThatIsBeingCopiedInIsLeftAlone(t *testing.T) {
 	testkit.Must(t, copied.Close())
 	if look(); len(f.search(rows...).Found) != len(rows) || f.damage.Load() != 0 {
 		t.Errorf("the copy is not searched, or was called damaged %d times", f.damage.Load())
+	}
+}
+
+func TestAFileThatWasCopiedInCountsOnlyOnceItIsDurable(t *testing.T) {
+	t.Parallel()
+	fsys := disk.NewMem()
+	f := newFixture(t, fsys, "/runs")
+	testkit.Must(t, fsys.MkdirAll(f.dir))
+	for number := range uint64(2) { // The first is there at the start.
+		id, data := Encode(number+1, randomRows(rand.New(rand.NewPCG(8, number)), 1000))
+		logtest.Must(logtest.Must(disk.Create(fsys, f.path(id))).WriteAt(data, 0))
+		testkit.Must(t, f.Scan())
+		if _, err := NewFolder(fsys.Crash(nil), f.dir).Read(t.Context(), id, math.MaxInt32); !f.Has(id) || err != nil {
+			t.Errorf("run %d counts: %v; after a power cut: %v", id.Number, f.Has(id), err)
+		}
+	}
+}
+
+func TestARunIsCheckedPastTheCacheThoughNobodyHasSyncedIt(t *testing.T) {
+	t.Parallel()
+	fsys := disk.NewMem()
+	f := NewFolder(fsys, "/runs")
+	id, data := Encode(1, randomRows(rand.New(rand.NewPCG(9, 9)), 1000))
+	testkit.Must(t, f.Save(id, data))
+	testkit.Must(t, disk.Overwrite(fsys, f.path(id), make([]byte, pageSize)))
+	logtest.Must(logtest.Must(fsys.OpenFile(f.path(id), os.O_RDWR)).WriteAt(data, 0))
+	logtest.Must(f.Read(t.Context(), id, math.MaxInt32))
+	if _, err := NewFolder(fsys.Crash(nil), f.dir).Read(t.Context(), id, math.MaxInt32); err != nil {
+		t.Errorf("the run passed its check, and the disk has other bytes: %v", err)
+	}
+}
+
+// unreadableFS fails every open, as a device does that has gone away for a moment.
+type unreadableFS struct{ disk.FS }
+
+func (unreadableFS) OpenFile(string, int) (disk.File, error) { return nil, syscall.EIO }
+
+func TestAReadErrorDeletesNoRun(t *testing.T) {
+	t.Parallel()
+	fsys := disk.NewMem()
+	f, random := newFixture(t, fsys, "/runs"), rand.New(rand.NewPCG(10, 10))
+	mended, _ := f.add(randomRows(random, 10))
+	forgotten, _ := f.add(randomRows(random, 10))
+	f.fs = unreadableFS{fsys}
+	for _, id := range []ID{mended, forgotten} {
+		if _, err := f.Read(t.Context(), id, math.MaxInt32); err == nil || f.Has(id) {
+			t.Fatalf("an unreadable run still counts: %v", err)
+		}
+	}
+	f = newFixture(t, fsys, "/runs")
+	testkit.Must(t, f.Scan())
+	testkit.Must(t, f.Save(mended, logtest.Must(f.ReadAside(mended))))
+	if files, _ := fsys.List(f.dir); len(files) != 2 {
+		t.Errorf("with one run mended, the folder has %v", files)
+	}
+	testkit.Must(t, f.Prune(&references.Catalog{First: 3}))
+	if files, _ := fsys.List(f.dir); len(files) != 0 {
+		t.Errorf("with both runs forgotten, the folder has %v", files)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"syscall"
 )
 
@@ -54,7 +55,7 @@ type File interface {
 	// WriteOut takes a range to the disk, so that a later Sync has less to do. It promises nothing, and may take an
 	// error from this File that a later Sync of it should report, so it is for one that was opened for the purpose.
 	WriteOut(offset, length int64)
-	// Evict drops a range's clean pages from the cache, so that reads come from the disk.
+	// Evict drops a range's clean pages from the cache, so that reads come from the disk. It may drop up to a [Folio] more at each end.
 	// A length of zero means to the end of the file.
 	Evict(offset, length int64)
 	// Allocate takes the room for a range now, if the file system can. It changes neither the size nor any byte.
@@ -62,6 +63,9 @@ type File interface {
 	// Punch frees the room of a range, which then reads as zeros, if the file system can.
 	Punch(offset, length int64)
 }
+
+// Folio is the size of the largest piece that Linux caches of a file, and drops only as a whole: 2 MiB with pages of 4 KiB.
+var Folio = int64(os.Getpagesize()) * int64(os.Getpagesize()) / 8
 
 // Info is one entry of a folder.
 type Info struct {

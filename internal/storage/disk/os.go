@@ -99,3 +99,20 @@ func (f osFile) Linked() error {
 	}
 	return err
 }
+
+func (f osFile) sizeByStat() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) hasItsNameByStat() (bool, error) {
+	own, err := f.Stat()
+	if err != nil {
+		return false, err
+	}
+	named, err := os.Stat(f.Name())
+	return os.SameFile(own, named), err
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,17 +23,28 @@ func (f osFile) Sync() error {
 // Every write then changes the inode, and on some file systems every sync waits for the disk once more. See journal/run-to-completion.md.
 const statFields = unix.STATX_INO | unix.STATX_SIZE
 
+// hasStatx is false before Linux 4.11, and in a container whose filter of system calls is as old.
+var hasStatx = sync.OnceValue(tryStatx)
+
+func tryStatx() bool { return unix.Statx(unix.AT_FDCWD, "/", 0, statFields, new(unix.Statx_t)) == nil }
+
 func (f osFile) stat() (stat unix.Statx_t, _ error) {
 	err := f.control("stat", func(fd int) error { return unix.Statx(fd, "", unix.AT_EMPTY_PATH, statFields, &stat) })
 	return stat, err
 }
 
 func (f osFile) Size() (int64, error) {
+	if !hasStatx() {
+		return f.sizeByStat()
+	}
 	stat, err := f.stat()
 	return int64(stat.Size), err
 }
 
 func (f osFile) hasItsName() (bool, error) {
+	if !hasStatx() {
+		return f.hasItsNameByStat()
+	}
 	own, err := f.stat()
 	if err != nil {
 		return false, err
@@ -51,7 +63,12 @@ func WriteOut(f *os.File, offset, length int64) error {
 
 func (f osFile) WriteOut(offset, length int64) { _ = WriteOut(f.File, offset, length) }
 
+// Evict widens the range to whole folios, since the kernel keeps every folio that reaches out of it.
 func (f osFile) Evict(offset, length int64) {
+	if length > 0 {
+		length = (offset%Folio + length + Folio - 1) / Folio * Folio
+	}
+	offset -= offset % Folio
 	_ = f.control("evict", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 }
 

@@ -12,22 +12,9 @@ const errCorrupted = syscall.EIO
 // WriteOut leaves the work to a later Sync.
 func WriteOut(*os.File, int64, int64) error { return nil }
 
-func (f osFile) Size() (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
-}
+func (f osFile) Size() (int64, error) { return f.sizeByStat() }
 
-func (f osFile) hasItsName() (bool, error) {
-	own, err := f.Stat()
-	if err != nil {
-		return false, err
-	}
-	named, err := os.Stat(f.Name())
-	return os.SameFile(own, named), err
-}
+func (f osFile) hasItsName() (bool, error) { return f.hasItsNameByStat() }
 
 func (osFile) WriteOut(_, _ int64) {}
 

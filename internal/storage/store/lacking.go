@@ -75,7 +75,12 @@ func (r *recovery) shortFiles() (short []extent, from Position) {
 		}
 	}
 	from = min(from, r.label.synced)
-	return r.store.log.shortOf(r.log, from, r.label.synced), from
+	short = r.store.log.shortOf(r.log, from, r.label.synced)
+	// The zeros in an older copy of the last file may reach past the checkpoint, and so hide that the file is short.
+	if _, end := bounds(r.log); end > r.label.synced && r.view.lastBlock > 0 && r.store.log.onlyZerosFrom(r.log, r.view.lastBlock) {
+		short = append(short, extent{r.view.lastBlock, 1})
+	}
+	return short, from
 }
 
 // shortOf returns what the files lack between two positions.

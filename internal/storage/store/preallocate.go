@@ -84,7 +84,7 @@ func (p *preparer) step() bool {
 		p.done += maxPiece
 		return true
 	}
-	if p.spared = f.zero(int64(p.done)) != nil; p.spared {
+	if p.spared = f.zero(int64(p.done), int64(length)) != nil; p.spared {
 		return false
 	}
 	began := time.Now()
@@ -116,15 +116,16 @@ func (p *preparer) judge(took time.Duration) {
 
 var errEntered = errors.New("the log has reached the segment")
 
-// zero writes one piece, unless the log has reached the file.
-func (f *segment) zero(offset int64) error {
+// zero writes one piece, unless the log has reached the file. It leaves out the segment's last byte, so that a file
+// has its full length only once the log has filled it. An older copy of the file is then short, and is found by its length.
+func (f *segment) zero(offset, segmentLength int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.length > 0 {
 		return errEntered
 	}
 	f.zeroed = true
-	_, err := f.WriteAt(zeros[:], offset)
+	_, err := f.WriteAt(zeros[:min(disk.Piece, segmentLength-1-offset)], offset)
 	return err
 }
 

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 )
 
-// rereadFor is how long one Reread goes on, unless its caller has little time.
-const rereadFor = 250 * time.Millisecond
+const (
+	// rereadFor is how long one Reread goes on, unless its caller has little time.
+	rereadFor = 250 * time.Millisecond
+	// evictAhead is dropped from the cache beyond the entries in hand, which saves a call for each tile.
+	evictAhead = 8 << 20
+)
 
 // Reread checks the leading entries of a range against their leaves, as the disk has them and not as any cache does.
 // It mends what it can, and returns the end of those that it has been through. With ErrDamaged or ErrPruned, the log lacks some of them.
@@ -59,10 +62,8 @@ func (r *rereader) step(v *view, from, to uint64) (uint64, error) {
 }
 
 func (r *rereader) check(w row) error {
-	s, at, end := r.store, Position(math.MaxInt64), Position(0)
-	for i := range w.slots {
-		at, end = min(at, w.slots[i].bytes.at), max(end, w.slots[i].bytes.end())
-	}
+	s := r.store
+	at, end := w.reach()
 	if !s.options.ReadOnly && s.log.progress().synced < end {
 		if err := s.Sync(); err != nil {
 			return err
@@ -70,7 +71,7 @@ func (r *rereader) check(w row) error {
 		r.from, r.to = 0, 0 // Eviction passes over dirty pages.
 	}
 	if at < r.from || end > r.to {
-		r.from, r.to = at&^(evictStep-1), (end+4*evictStep)&^(evictStep-1)
+		r.from, r.to = at, end+evictAhead
 		s.log.evict(r.from, r.to)
 	}
 	in := s.log.reader()
@@ -93,4 +94,13 @@ func (r *rereader) check(w row) error {
 		}
 	}
 	return nil
+}
+
+// reach gives the stretch of the log that holds a row's entries. A voter's entries lie out of order.
+func (w row) reach() (from, to Position) {
+	from = endless
+	for i := range w.slots {
+		from, to = min(from, w.slots[i].bytes.at), max(to, w.slots[i].bytes.end())
+	}
+	return from, to
 }

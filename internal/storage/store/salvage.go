@@ -40,8 +40,12 @@ func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)
 	log.resume(at, end, end)
 	v := salvager{in: log.reader(), after: after, yield: yield}
 	defer v.in.close()
-	for at < end && err == nil {
-		if at, err = scan(v.in, at, end, v.take); errors.Is(err, ErrDamaged) {
+	for synced := s.syncedIn(dir); at < end && err == nil; {
+		switch at, err = scan(v.in, at, end, v.take); {
+		case !errors.Is(err, ErrDamaged):
+		case at >= synced && log.onlyZerosFrom(files, at):
+			at, err = end, nil
+		default:
 			at, err = v.in.nextRecord(at)
 			v.damagedTo, v.bridging = at, true
 		}

@@ -111,9 +111,10 @@ func (m *repairer) scrub(p *pass) (bytes int) {
 		bytes += int(slots[i].bytes.length)
 	}
 	// The cache may hide damage, and old entries should not crowd it.
-	s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
-	defer s.log.evict(slots[0].bytes.at, slots[len(slots)-1].bytes.end())
-	if len(m.damagedAmong(row{t, index, slots})) > 0 {
+	w := row{t, index, slots}
+	s.log.evict(w.reach())
+	defer s.log.evict(w.reach())
+	if len(m.damagedAmong(w)) > 0 {
 		m.request(index)
 	}
 	m.scrubbed.Add(uint64(len(slots)))
@@ -132,6 +133,7 @@ func (m *repairer) scrubTiles(v *view, n uint64) (*tile, error) {
 		if err != nil {
 			return nil, err
 		}
+		s.tiles.evict(c.bytes.at, c.bytes.end()+Position(c.bytes.length))
 		t, err := s.loadTile(v, level, parent, c)
 		if err != nil {
 			return nil, err
@@ -144,5 +146,6 @@ func (m *repairer) scrubTiles(v *view, n uint64) (*tile, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.tiles.evict(c.bytes.at, c.bytes.end())
 	return s.loadTile(v, 0, n, c)
 }

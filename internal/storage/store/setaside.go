@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -19,6 +20,9 @@ const SetAsideDir = "set-aside"
 // shortName is an empty file in such a folder whose log may have been synced beyond its files' end.
 const shortName = "short"
 
+// syncedName is a file in such a folder that says how far its log was synced. Zeros past that were only written ahead of the log.
+const syncedName = "synced"
+
 // setAside keeps all that settle is about to cut off or give up, and returns the folder, or "" if nothing is to go.
 // A crash part of the way leaves the loss for the next Open to find, which sets the rest aside.
 func (r *recovery) setAside() (dir string, err error) {
@@ -35,6 +39,9 @@ func (r *recovery) setAside() (dir string, err error) {
 	if err = s.log.copyBetween(r.log, from, r.end, files); err == nil {
 		err = s.keepLabels(dir)
 	}
+	if err == nil {
+		err = disk.WriteFile(s.options.FS, filepath.Join(dir, syncedName), seal(binary.BigEndian.AppendUint64(nil, uint64(r.found.synced))))
+	}
 	if err == nil && (end < r.found.synced || r.endUnknown) {
 		err = disk.WriteFile(s.options.FS, filepath.Join(dir, shortName), nil)
 	}
@@ -42,6 +49,15 @@ func (r *recovery) setAside() (dir string, err error) {
 		return "", errors.Join(err, disk.RemoveAll(s.options.FS, dir))
 	}
 	return dir, cmp.Or(err, s.log.moveFrom(r.log, r.end, files))
+}
+
+// syncedIn reads that file. Without it, all of the log may have been synced.
+func (s *Store) syncedIn(dir string) Position {
+	file, _ := disk.ReadFile(s.options.FS, filepath.Join(dir, syncedName))
+	if data, sound := unseal(file); sound && len(data) == 8 {
+		return Position(binary.BigEndian.Uint64(data))
+	}
+	return endless
 }
 
 // givenUpFrom is where the log is cut, or after a loss where the journal starts. Its sound records may hold the last copy of what a voter signed.
