@@ -40,13 +40,7 @@ func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) (*f
 
 func (f *fetch) run(sources []*source) error {
 	n := f.node
-	var holders []Holder
-	for _, s := range sources {
-		if !s.Thin || s.Oldest > f.at {
-			holders = append(holders, s.holder())
-		}
-	}
-	if err := n.checkGone(holders); err != nil {
+	if err := f.checkGone(sources); err != nil {
 		return err
 	}
 	for _, s := range sources {
@@ -67,7 +61,18 @@ func (f *fetch) run(sources []*source) error {
 			return err
 		}
 	}
-	return errNoSource
+	return cmp.Or(f.checkGone(sources), errNoSource)
+}
+
+// checkGone goes by what the sources offer, until one has refused what it offered. In a successor, a thin learner offers its whole log.
+func (f *fetch) checkGone(sources []*source) error {
+	var holders []Holder
+	for _, s := range sources {
+		if s.Oldest > f.at || !s.Thin && !slices.Contains(f.refused, s) {
+			holders = append(holders, s.holder())
+		}
+	}
+	return f.node.checkGone(holders)
 }
 
 // fetch closes a gap in laps: the first to what the sources offered, and each later one to what they have gained meanwhile.
@@ -75,7 +80,8 @@ type fetch struct {
 	node      *Node
 	accept    func(verify.Block) error
 	lanes     []*lane
-	claims    []*claim // in the order of their starts; they overlap where one was late
+	refused   []*source // those that lacked entries which they had offered
+	claims    []*claim  // in the order of their starts; they overlap where one was late
 	news      chan struct{}
 	at        uint64 // the log is verified this far
 	to        uint64 // where the lap ends
@@ -148,6 +154,8 @@ func (f *fetch) dropSpent() {
 func (f *fetch) drop(l *lane, cause error) {
 	if errors.Is(cause, errForged) {
 		Complain(f.node.cfg.Logger, l.address, cause)
+	} else if e, ended := errors.AsType[end](cause); ended && e.Reason == endMissing {
+		f.refused = append(f.refused, l.source)
 	}
 	l.hangUp()
 	f.abandon(func(c *claim) bool { return c.lane == l })

@@ -1,5 +1,3 @@
-//go:build knownbugs
-
 package feed
 
 import (
@@ -11,7 +9,6 @@ import (
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/local"
 	"tally/internal/testing/kit/logtest"
-	"tally/internal/testing/knownbugs"
 )
 
 func TestASurvivorThatLagsTakesASnapshotThoughAThinPeerHasItsNextEntry(t *testing.T) {
@@ -22,7 +19,7 @@ func TestASurvivorThatLagsTakesASnapshotThoughAThinPeerHasItsNextEntry(t *testin
 		t.Fatalf("with no successor: %v", err)
 	}
 	if err := catchUpPastPruned(t, true, true); err != nil {
-		knownbugs.Show(t, "the survivor gets no entries, and turns to no snapshot: %v", err)
+		t.Errorf("the survivor gets no entries, and turns to no snapshot: %v", err)
 	}
 }
 
