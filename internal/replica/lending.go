@@ -59,7 +59,9 @@ func (s *snapshots) Lend() (*snapshot.File, snapshot.Offer, func(error), error) 
 // goes no further than that one, since a transfer that has broken keeps only the parts that are still the same. It needs mu.
 func (s *snapshots) chainToLend() snapshot.Chain {
 	limit := min(s.skippable, s.r.View().Size)
-	if len(s.loans) > 0 {
+	if s.awaitsSuccessor() {
+		limit = s.lendable
+	} else if len(s.loans) > 0 {
 		limit = min(limit, slices.Max(s.loans))
 	}
 	if chain, err := s.folder.Chain(s.lendable, limit); err == nil && chain.End > chain.Base {

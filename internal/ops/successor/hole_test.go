@@ -13,6 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/node/config"
 	"tally/internal/ops/successor"
+	"tally/internal/replica/snapshot"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -127,5 +128,57 @@ func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T
 				}
 			}
 		})
+	}
+}
+
+// The learner stops just after the voters have logged that the archive has its next snapshot, and before it has dropped the last one.
+func TestALearnerLendsTheSnapshotThatTheSuccessorWasFoundedOn(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	learner, older := d.Learners[0], t.TempDir()
+	snapshots := filepath.Join(learner.DataDir, snapshot.Dir)
+	covered := func() []string { return logtest.Must(filepath.Glob(snapshots + "/*" + snapshot.CoveredSuffix)) }
+	d.makeThin(learner)
+	d.Prune(d.submit(pay(9)).Index+1, learner)
+	learner.Stop()
+	testkit.Must(t, os.CopyFS(older, os.DirFS(snapshots)))
+	was := covered()
+	learner.Start("--retain", "1GiB")
+	d.Await(func() error {
+		if now := covered(); len(now) == 1 && !slices.Equal(now, was) {
+			return nil
+		}
+		d.Fill(500, 300)
+		return errors.New("the learner lends no later snapshot yet")
+	})
+	d.submit(pay(1), learner)
+	for _, n := range slices.Concat(d.Learners, d.Voters) {
+		n.Stop()
+	}
+	testkit.Must(t, os.Remove(covered()[0]))
+	for _, name := range logtest.Must(filepath.Glob(older + "/*")) {
+		testkit.Must(t, os.WriteFile(filepath.Join(snapshots, filepath.Base(name)), logtest.Must(os.ReadFile(name)), 0o600))
+	}
+
+	testkit.Must(t, errors.Join(os.RemoveAll(place), os.Mkdir(place, 0o700)))
+	d.MustRun("archive", "init", place, "--genesis", filepath.Join(d.Dir, config.GenesisFile))
+	d.files = []string{filepath.Join(t.TempDir(), "learner.json")}
+	voters, fence := d.planVoters("d", "e", "f"), []string{"successor", "fence", d.files[0], "--config", learner.Dir, "--from", "0"}
+	found := append(d.found(voters...), "--without-attachments")
+	d.MustRun(fence...)
+	hole := d.giveUpAsAdvised(place, found)
+	d.MustRun(fence...)
+	d.mustFound(found)
+	d.begin(d.Learners, voters...)
+	for _, n := range voters {
+		n.AwaitReady()
+	}
+	last := d.submit(pay(100))
+	for _, n := range voters {
+		if got := d.balance(n, last); got != 110 {
+			t.Errorf("%s has the balance %d", n.Name, got)
+		}
+		logtest.Must(d.Client("admin", n).Entry(d.Context(), hole.Last+1, client.Freshness{}))
 	}
 }
