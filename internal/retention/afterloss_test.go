@@ -19,8 +19,13 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-// loseRoots leaves a node as if an earlier release had pruned its log.
-func loseRoots(t *testing.T, s node) {
+// loseRoots leaves a node and its archive as if an earlier release had saved and pruned the log.
+func loseRoots(t *testing.T, objects *flaky, s node) {
+	testkit.Must(t, os.RemoveAll(objects.objects("roots")[0]))
+	loseOwnRoots(t, s)
+}
+
+func loseOwnRoots(t *testing.T, s node) {
 	files := store.RootFiles(s.options.FS, testDir)
 	for _, f := range logtest.Must(files.FS.List(files.Dir)) {
 		if roots.IsFile(f.Name) {
@@ -206,7 +211,7 @@ func TestARunningNodeThatCannotSaveItsPartOfALossKeepsItsPlace(t *testing.T) {
 		objects, s := h.archived(t)
 		s.SetFloor(2 * pack)
 		testkit.Must(t, retainAll(s))
-		loseRoots(t, s)
+		loseRoots(t, objects, s)
 		s = h.restarted(t, s, objects)
 		testkit.Must(t, retainAll(s))
 		objects.losePacks(t, 0, 1, 2, 3)

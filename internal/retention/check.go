@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -99,6 +100,23 @@ func (k *Keeper) checkInTurn() error {
 	if err == nil {
 		k.vanished = nil
 		err = k.reseal()
+	}
+	if k.options.Voter { // That matters most while packs are missing.
+		err = cmp.Or(err, k.addRoots(k.nextCheck, size), k.addRoots(newest, size))
+	}
+	return err
+}
+
+// addRoots gives the archive the roots that it lacks in the group of an index. A group that has them all is left alone for a round.
+func (k *Keeper) addRoots(index, size uint64) error {
+	group := index / archive.GroupSize
+	if at, seen := k.rooted[group]; seen && time.Since(at) < longestRound {
+		return nil
+	}
+	defer k.await()()
+	done, err := k.current.AddRoots(k.ctx, k.log.PackRoots, index, size)
+	if done {
+		k.rooted[group] = time.Now()
 	}
 	return err
 }

@@ -186,8 +186,8 @@ func TestTheAlarmSaysThatALostEndStopsTheSavingUntilItIsGivenUp(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
-		_, s := losesItsEnd(t, h)
-		loseRoots(t, s)
+		objects, s := losesItsEnd(t, h)
+		loseRoots(t, objects, s)
 		s.reportArchive(retainAWhile(s), 0)
 		if alarms := fmt.Sprint(s.options.Alarms.List()); !strings.Contains(alarms, "saves no later packs") {
 			t.Errorf("its alarms are %s", alarms)

@@ -125,16 +125,16 @@ func TestAHolderAnswersOnlyForItsOwnCopies(t *testing.T) {
 	}
 }
 
-// No proof joins these entries to the log, since the hashes that follow them went with the pack.
+// No proof joins these entries to the log, since the hashes that follow them went with the pack before the node could copy them.
 func TestPartOfALostPackIsKeptAndTheMissingRestIsNamed(t *testing.T) {
 	t.Parallel()
 	h := forgetfulHistory(100)
 	synctest.Test(t, func(t *testing.T) {
 		objects, _ := h.archived(t)
 		s := open(t, h.retaining(disk.NewMem(), objects))
+		objects.lose(t, "*00000.*")
 		h.jump(t, s, 8, 2*pack+7)
 		old := logtest.Must(s.SkippedLogs())[0]
-		objects.lose(t, "*00000.*")
 		testkit.Must(t, s.options.Archive.GiveUp(t.Context(), 0, pack))
 		follow(s, 5*pack, false)
 		s.reportArchive(retainAWhile(s), 2*archiveGrace)

@@ -63,6 +63,8 @@ type Keeper struct {
 	doubts     doubts
 	gaps       []archive.Gap
 	round      round
+	rooted     map[uint64]time.Time // when each group was found to have all its roots
+	onwardAt   time.Time            // of the last KeepOnward
 	watch      gapWatch
 	aloneUntil time.Time
 	helpUntil  time.Time
@@ -136,6 +138,10 @@ func (k *Keeper) retain() (more bool, err error) {
 		k.doubts = doubts{}
 	}
 	k.mendSpoilt(use.Archive)
+	if time.Since(k.onwardAt) >= listInterval {
+		k.onwardAt = time.Now()
+		k.log.KeepOnward()
+	}
 	lacks := k.watchGaps(use)
 	if lacks { // This node can mend that.
 		k.checkedAt = k.checkedAt.Add(-longestHelpPause)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"testing"
-	"testing/synctest"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk/disktest"
@@ -25,15 +24,4 @@ func TestAnArchiveThatWasJustMovedOutlastsAPowerCutBeforeAnyNodeUsesIt(t *testin
 	if _, err := s.Record(0); err != nil {
 		knownbugs.Show(t, "%v", err)
 	}
-}
-
-func TestAnArchiveThatHasLostItsEndGetsTheLaterPacksWithNoRoots(t *testing.T) {
-	h := forgetfulHistory(100)
-	synctest.Test(t, func(t *testing.T) {
-		objects, s := losesItsEnd(t, h)
-		loseRoots(t, s)
-		if err := retainAWhile(s); len(objects.objects("packs/*/*16384.head")) == 0 {
-			knownbugs.Show(t, "the last pack is not saved: %v", err)
-		}
-	})
 }

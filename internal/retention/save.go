@@ -39,6 +39,7 @@ func (k *Keeper) keepArchive(use Use) (more bool, err error) {
 		}
 		k.current, k.identified, k.vanished, k.gaps, k.checkedAt = use.Archive, false, nil, nil, time.Time{}
 		k.round, k.rewound, k.checkErr, k.resting = round{}, false, nil, nil
+		k.rooted = map[uint64]time.Time{}
 	}
 	if k.options.Retain == 0 && !k.rewound { // It deletes nothing, so it need not compare its whole log after each start.
 		k.archived.CompareAndSwap(0, use.Checked)

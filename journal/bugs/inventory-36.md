@@ -1,5 +1,7 @@
 # inventory-36: intact packs beside lost heads could not be served
 
+**Closed** by [roots that lie apart from the packs](../hashes-apart-from-packs.md). What follows is how it stood before.
+
 **Found by** a model tester, by reading.
 
 **How it showed.** With two heads in a row gone, and no voter's roots, reads of earlier packs failed. A restore from an older backup deleted a voter's roots.

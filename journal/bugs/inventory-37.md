@@ -1,5 +1,7 @@
 # inventory-37: a node did not serve its part of a lost pack
 
+**Closed:** a node now [copies the hashes that lead on from its old log](../hashes-apart-from-packs.md). What follows is how it stood before.
+
 **Found by** a model tester, by reading.
 
 **How it showed.** Entries lay whole in `set-aside/`, and reads of them failed once the archive had lost their pack.

@@ -339,6 +339,10 @@ func TestAnAuditPassesOverPacksWhoseProofsWereGivenUp(t *testing.T) {
 	}
 	a := logtest.Must(archive.Open(dir, b.Genesis))
 	testkit.Must(t, errors.Join(a.Label(t.Context()), a.GiveUp(t.Context(), 3*pack, 5*pack)))
+	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete || r.Size != 6*pack || r.GivenUp != 2*pack {
+		t.Fatalf("with the roots of the lost packs: %+v; %v", r, r.Fault)
+	}
+	testkit.Must(t, os.RemoveAll(filepath.Join(a.Folder(), "roots")))
 	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete || r.Size != 6*pack || r.GivenUp != 4*pack {
 		t.Fatalf("%+v; %v", r, r.Fault)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // SaveAfterLoss saves and seals the pack that starts at an index, though the archive may have lost those before it. Its head is built
-// on the roots that nodes keep, so it is the one that Save would write if they came back. It says nothing of those packs, and lets no copy go.
+// on the roots that are kept, so it is the one that Save would write if they came back. It says nothing of those packs, and lets no copy go.
 func (a *Archive) SaveAfterLoss(ctx context.Context, source Source, from uint64) error {
 	if from == 0 || from%PackSize != 0 {
 		return fmt.Errorf("no pack ends at index %d", from)
@@ -30,7 +30,7 @@ func (a *Archive) SaveAfterLoss(ctx context.Context, source Source, from uint64)
 }
 
 // errUnjoined means that the heads that are left and the kept roots do not add up to a node's trees. Either may be of another history.
-var errUnjoined = errors.New("the archive's heads and the nodes' roots do not lead to this node's log")
+var errUnjoined = errors.New("the archive's heads and the kept roots do not lead to this node's log")
 
 // rebuildSummary returns the summary of the lost pack that ends at an anchor. Its hashes are verified, and so is every head that it has used.
 func (a *Archive) rebuildSummary(ctx context.Context, anchor Anchor) (summary, error) {

@@ -13,8 +13,8 @@ import (
 	"tally/internal/storage/roots"
 )
 
-// The levels above a pack are in the heads, each subtree in two to four of them, and in the roots that voters keep.
-// Neither place is trusted, and either can stand in for the other.
+// The levels above a pack are in the heads, each subtree in two to four of them. They are also kept: by the nodes, and in objects apart from the packs.
+// No place is trusted, and each can stand in for the others.
 
 // claimant says what a subtree is. That is not verified.
 type claimant func(context.Context, roots.Subtree) (node, error)
@@ -25,7 +25,7 @@ func (a *Archive) UseRoots(source roots.Source) { a.elsewhere.Store(&source) }
 // withEitherClaim tries a proof by the heads. A well-formed head may be of another history, so if they lead to another root it tries the kept ones.
 func (a *Archive) withEitherClaim(prove func(claimant) error) error {
 	err := prove(a.headsFirst)
-	if errors.Is(err, ErrDamaged) && a.elsewhere.Load() != nil && prove(a.keptFirst) == nil {
+	if errors.Is(err, ErrDamaged) && prove(a.keptFirst) == nil {
 		return nil
 	}
 	return err
@@ -59,23 +59,35 @@ type keptAnswer struct {
 const unknownFor = 2 * time.Second
 
 func (a *Archive) fromKept(ctx context.Context, s roots.Subtree) (node, error) {
-	source := a.elsewhere.Load()
 	if known, ok := a.kept.Get(s); ok && known.askAgain.IsZero() {
 		return known.node, nil
-	} else if source == nil || time.Now().Before(known.askAgain) {
+	} else if time.Now().Before(known.askAgain) {
 		return node{}, roots.ErrUnknown
 	}
-	run, err := (*source)(ctx, s, 1)
-	if err != nil && ctx.Err() == nil {
-		if summed, unbuilt := a.fromParts(ctx, s); unbuilt == nil {
-			run, err = []node{summed}, nil
-		}
-	}
+	n, err := a.findKept(ctx, s)
 	if err == nil {
-		a.kept.Add(s, keptAnswer{node: run[0]})
-		return run[0], nil
+		a.kept.Add(s, keptAnswer{node: n})
+		return n, nil
 	} else if ctx.Err() == nil {
 		a.kept.Add(s, keptAnswer{askAgain: time.Now().Add(unknownFor)})
+	}
+	return node{}, err
+}
+
+// findKept asks the nodes first, since they also know which ids a subtree has.
+func (a *Archive) findKept(ctx context.Context, s roots.Subtree) (node, error) {
+	source := a.elsewhere.Load()
+	if source == nil {
+		return a.fromApart(ctx, s)
+	}
+	run, err := (*source)(ctx, s, 1)
+	if err == nil {
+		return run[0], nil
+	}
+	for _, claim := range []claimant{a.fromApart, a.fromParts} {
+		if n, unknown := claim(ctx, s); unknown == nil {
+			return n, nil
+		}
 	}
 	return node{}, err
 }
@@ -100,14 +112,14 @@ func (a *Archive) fromHeads(ctx context.Context, of roots.Subtree) (node, error)
 	return node{}, err
 }
 
-// Roots is a [roots.Source] of what the heads claim.
+// Roots is a [roots.Source] of what the objects claim.
 func (a *Archive) Roots(ctx context.Context, first roots.Subtree, count int) ([]roots.Node, error) {
 	run := make([]node, count)
 	for batch := range slices.Chunk(ranges{}.without(0, uint64(count)), probes) { // So a wide loss costs one batch.
 		var reading errgroup.Group
 		for _, i := range batch {
 			reading.Go(func() (err error) {
-				run[i], err = a.fromHeads(ctx, first.After(int(i)))
+				run[i], err = a.fromObjects(ctx, first.After(int(i)))
 				return err
 			})
 		}

@@ -3,6 +3,10 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -22,10 +26,11 @@ func keptRoots(t *testing.T, m *memory, anchor archive.Anchor) (roots.Files, []r
 	return files, logtest.Must((&roots.Filler{Files: files}).Fill(t.Context(), anchor.Entries, anchor.Results, []roots.Source{m.open().Roots}))
 }
 
+// losePack also loses the roots that lie apart from it, so that only the nodes can stand in.
 func (m *memory) losePack(n uint64) {
-	for _, name := range append(m.named(n, true), m.named(n, false)...) {
-		delete(m.objects, name)
-	}
+	maps.DeleteFunc(m.objects, func(name string, _ []byte) bool {
+		return !strings.Contains(name, "/seals/") && strings.HasPrefix(path.Base(name), fmt.Sprintf("%020d", n*pack))
+	})
 }
 
 func TestNoSetOfLostPacksHidesAnother(t *testing.T) {

@@ -113,9 +113,9 @@ func hashPart(raw []byte) (hashedPart, error) {
 	return p, nil
 }
 
-// fromParts sums up a subtree from the heads that are left, and the parts of the others.
+// fromParts sums up a subtree from the heads and roots that are left, and the parts of the others.
 func (a *Archive) fromParts(ctx context.Context, s roots.Subtree) (node, error) {
-	if n, err := a.fromHeads(ctx, s); !unusable(err) {
+	if n, err := a.fromObjects(ctx, s); !unusable(err) {
 		return n, err
 	} else if s.Height == 0 {
 		t, err := a.table(ctx, s.N)

@@ -98,6 +98,7 @@ func TestAGivenUpRangeIsReadOnceAnotherNodeHasSavedItAgain(t *testing.T) {
 	a := logtest.Must(archive.Open(dir, source.Genesis))
 	save(t, a, source, 0, 4*pack)
 	putBack := lose(t, a, dir, 0, 4)
+	testkit.Must(t, os.RemoveAll(filepath.Join(a.Folder(), "roots")))
 	save(t, a, source, 4*pack, 5*pack)
 	reader, anchor := logtest.Must(archive.Open(dir, source.Genesis)), anchorAt(source, 5*pack)
 	if _, err := reader.Hash(t.Context(), anchor, archive.EntryTree, bits.TrailingZeros(pack), 3); err == nil {

@@ -22,7 +22,8 @@ import (
 const (
 	// tierHeight is the distance between the heights that are stored. So the files take 84 bytes a pack, and no other subtree takes over 128 records.
 	tierHeight = 8
-	recordSize = NodeSize + crc32.Size
+	// RecordSize is the length of what AppendRecord writes.
+	RecordSize = NodeSize + crc32.Size
 
 	namePrefix = "roots-1." // with the format's version
 	holesName  = namePrefix + "holes"
@@ -51,13 +52,15 @@ func checksum(s Subtree, node []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(place), crc32.IEEETable, node)
 }
 
-func appendRecord(w wire.Writer, s Subtree, n Node) wire.Writer {
+// AppendRecord encodes a subtree's node with a checksum.
+func AppendRecord(w wire.Writer, s Subtree, n Node) wire.Writer {
 	w = n.Append(w)
 	w.U32(checksum(s, w[len(w)-NodeSize:]))
 	return w
 }
 
-func parseRecord(s Subtree, record []byte) (_ Node, sound bool) {
+// ParseRecord decodes what AppendRecord wrote of the same subtree.
+func ParseRecord(s Subtree, record []byte) (_ Node, sound bool) {
 	r := wire.NewReader(record)
 	n := ReadNode(r)
 	sum := r.U32()
@@ -95,7 +98,7 @@ func (r *reader) node(s Subtree) (Node, error) {
 			b = block{s.N / MaxRun, r.files.read(Subtree{s.Height, s.N - s.N%MaxRun}, MaxRun)}
 			r.blocks[s.Height] = b
 		}
-		if n, sound := parseRecord(s, b.records[min(len(b.records), int(s.N%MaxRun)*recordSize):]); sound {
+		if n, sound := ParseRecord(s, b.records[min(len(b.records), int(s.N%MaxRun)*RecordSize):]); sound {
 			return n, nil
 		}
 	}
@@ -120,8 +123,8 @@ func (f Files) read(first Subtree, count int) []byte {
 		return nil
 	}
 	defer func() { _ = file.Close() }() // It is only read.
-	records := make([]byte, count*recordSize)
-	n, _ := io.ReadFull(io.NewSectionReader(file, int64(first.N)*int64(recordSize), int64(len(records))), records)
+	records := make([]byte, count*RecordSize)
+	n, _ := io.ReadFull(io.NewSectionReader(file, int64(first.N)*int64(RecordSize), int64(len(records))), records)
 	return records[:n]
 }
 
@@ -137,7 +140,7 @@ func (f Files) Write(firstPack uint64, packs []Node) error {
 func (f Files) put(first Subtree, nodes []Node) (changed bool, _ error) {
 	var records wire.Writer
 	for i, n := range nodes {
-		records = appendRecord(records, first.After(i), n)
+		records = AppendRecord(records, first.After(i), n)
 	}
 	if bytes.Equal(records, f.read(first, len(nodes))) {
 		return false, nil
@@ -146,7 +149,7 @@ func (f Files) put(first Subtree, nodes []Node) (changed bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	_, err = file.WriteAt(records, int64(first.N)*int64(recordSize))
+	_, err = file.WriteAt(records, int64(first.N)*int64(RecordSize))
 	return true, errors.Join(err, file.Close())
 }
 
@@ -167,7 +170,7 @@ func (f Files) holes() (map[Subtree]Node, error) {
 	}
 	for r := wire.NewReader(raw); r.Len() > 0 && r.Err() == nil; {
 		s := Subtree{int(r.U8()), r.U64()}
-		if n, sound := parseRecord(s, r.Raw(recordSize)); sound {
+		if n, sound := ParseRecord(s, r.Raw(RecordSize)); sound {
 			holes[s] = n
 		}
 	}
@@ -188,7 +191,7 @@ func (f Files) writeHoles(stored, holes map[Subtree]Node) error {
 	for s, n := range holes {
 		w.U8(uint8(s.Height))
 		w.U64(s.N)
-		w = appendRecord(w, s, n)
+		w = AppendRecord(w, s, n)
 	}
 	return disk.WriteFile(f.FS, path, w)
 }

@@ -19,7 +19,7 @@ func (f Files) Merge(other Files) error {
 	}
 	for _, file := range files {
 		if height, err := strconv.Atoi(strings.TrimPrefix(file.Name, namePrefix)); err == nil && IsFile(file.Name) {
-			if err := f.mergeHeight(other, height, uint64(file.Size)/uint64(recordSize)); err != nil {
+			if err := f.mergeHeight(other, height, uint64(file.Size)/uint64(RecordSize)); err != nil {
 				return err
 			}
 		}
@@ -40,7 +40,7 @@ func (f Files) mergeHeight(other Files, height int, count uint64) error {
 		var run []Node
 		records := other.read(first, MaxRun)
 		for i := range MaxRun + 1 {
-			if n, sound := parseRecord(first.After(i), records[min(len(records), i*recordSize):]); sound {
+			if n, sound := ParseRecord(first.After(i), records[min(len(records), i*RecordSize):]); sound {
 				run = append(run, n)
 			} else if len(run) > 0 {
 				wrote, err := f.put(first.After(i-len(run)), run)

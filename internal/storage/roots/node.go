@@ -1,7 +1,7 @@
 // Package roots keeps the Merkle roots of the packs that a node has pruned.
 //
-// The proof of an archived entry leads through the roots of other packs. The archive has each of those twice, so
-// without a third place the loss of two packs could make intact ones unprovable. With it, a lost pack hides no other.
+// The proof of an archived entry leads through the roots of other packs. The archive has those in its packs' heads and apart from them.
+// The nodes keep them too, so that a lost pack hides no other even if the archive has lost all its copies.
 //
 // Nothing here is trusted. A [Filler] stores only what hashes to the node's own trees, and every reader proves what it
 // gets against those again. The ranges of ids are the exception: no tree commits to them, and they only guide searches.

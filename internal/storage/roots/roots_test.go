@@ -137,7 +137,7 @@ func TestRootsGrowWithTheLogAndAreMendedAfterDamage(t *testing.T) {
 	}
 	h.mustBeIn(t, filler.Files)
 	raw := logtest.Must(disk.ReadFile(filler.Files.FS, filler.Files.path(0)))
-	raw[5*recordSize+NodeSize-1] ^= 1
+	raw[5*RecordSize+NodeSize-1] ^= 1
 	testkit.Must(t, disk.WriteFile(filler.Files.FS, filler.Files.path(0), raw[:len(raw)-100]))
 	if _, err := filler.Files.Read(t.Context(), Subtree{0, 5}, 1); !errors.Is(err, ErrUnknown) {
 		t.Fatalf("a damaged record gives %v", err)
@@ -148,7 +148,7 @@ func TestRootsGrowWithTheLogAndAreMendedAfterDamage(t *testing.T) {
 
 func TestTheBytesOfARecordArePinned(t *testing.T) {
 	t.Parallel()
-	got := hex.EncodeToString(appendRecord(nil, Subtree{8, 3}, Node{[2]verify.Hash{{1}, {2}}, Span{-1, 4}}))
+	got := hex.EncodeToString(AppendRecord(nil, Subtree{8, 3}, Node{[2]verify.Hash{{1}, {2}}, Span{-1, 4}}))
 	if want := "01000000000000000000000000000000000000000000000000000000000000000200000000000000000000000000000000000000000000000000000000000000ffffffffffffffff00000000000000040c90bd21"; got != want {
 		t.Fatalf("got %s", got)
 	}

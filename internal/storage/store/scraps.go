@@ -112,6 +112,7 @@ func (s *Store) Scraps(ctx context.Context, q scraps.Question) (scraps.Answer, e
 			old.addScraps(&answer, q)
 			_ = old.Close() // It was only read.
 		}
+		s.addOnward(&answer, k)
 	}
 	return answer, ctx.Err()
 }

@@ -112,6 +112,14 @@ func (s *Store) PrepareInstall() (dir string, err error) {
 	if v.first() == v.size {
 		return "", nil
 	}
+	if dir, err = s.noteSkip(v); err == nil {
+		s.keepOnward(dir, v.size)
+	}
+	return dir, err
+}
+
+// noteSkip makes the folder for a log that is about to be skipped, unless that has one.
+func (s *Store) noteSkip(v *view) (dir string, err error) {
 	end, err := s.Anchor(v.size)
 	if err != nil {
 		return "", err
