@@ -27,10 +27,13 @@ func startArchiving(t *testing.T, notaries bool) (c *testcluster.Cluster, place 
 	return c, place
 }
 
+// losePacks loses their roots in the archive too, so that the nodes must stand in.
 func losePacks(t *testing.T, place string, from, to uint64) {
 	for pack := from; pack < to; pack++ {
-		for _, object := range logtest.Must(filepath.Glob(fmt.Sprintf("%s/*/packs/*/%020d.*", place, pack*archive.PackSize))) {
-			testkit.Must(t, os.Remove(object))
+		for _, kind := range []string{"packs", "roots"} {
+			for _, object := range logtest.Must(filepath.Glob(fmt.Sprintf("%s/*/%s/*/%020d*", place, kind, pack*archive.PackSize))) {
+				testkit.Must(t, os.Remove(object))
+			}
 		}
 	}
 }

@@ -2,7 +2,7 @@
 //
 // An object is there whole or not at all, and is durable once Put or Holds has said so.
 // An answer that is incomplete, or is not what was asked for, is an error and never a result.
-// Nothing is ever deleted. The package knows nothing of what the objects mean, and does
+// No node deletes an object. The package knows nothing of what the objects mean, and does
 // not vouch for their bytes: callers verify what they read.
 package bucket
 

@@ -11,12 +11,12 @@ import (
 // Sync makes all objects of a folder durable, whoever wrote them on this host. They may be millions, so it syncs their whole file system.
 // A server's are durable already.
 func Sync(ctx context.Context, b Bucket) error {
-	d, local := b.(*detached)
+	d, f, local := folderOf(b)
 	if !local {
 		return nil
 	}
 	_, err := detach(ctx, d, func(context.Context) (any, error) {
-		root, err := os.Open(string(d.inner.(folder)))
+		root, err := os.Open(string(f))
 		if err != nil {
 			return nil, err
 		}
