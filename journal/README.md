@@ -157,6 +157,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 
 | file | about | since then |
 |---|---|---|
+| [where-the-time-goes](where-the-time-goes.md) | The main job with 400 learners, beside its limits: who waited, and for what | |
 | [baseline](baseline.md) | The first commit that did the main job | |
 | [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
 | [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 are gone. |
