@@ -57,7 +57,7 @@ func (c *Core) delayOf(seat int) time.Duration {
 	switch {
 	case seat != c.me:
 		return min(max(c.peers[seat].status.Delay, 0), far)
-	case !c.reportsDelay:
+	case !c.sixthRules:
 		return 0
 	}
 	return min(c.pauses.sync.Mean, c.peers[(seat+1)%seats].delay.Mean, c.peers[(seat+2)%seats].delay.Mean)
@@ -75,6 +75,3 @@ const maxSpared = 2 * maxRetold
 
 // Faltering reports that this voter's clients do better to send their commands to the leader, and to expect receipts from all three.
 func (c *Core) Faltering() bool { return c.seated() && c.spared(c.me) }
-
-// ReportDelays says that every voter runs a build that reads a status's Delay. Nothing takes that back.
-func (c *Core) ReportDelays() { c.reportsDelay = true }

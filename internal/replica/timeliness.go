@@ -47,9 +47,10 @@ func (t *timeliness) note(logTime int64, joined bool) {
 // Timely reports whether the certified time may date a command that came at a moment. If not, it will once the log runs.
 func (r *Replica) Timely(came time.Time) bool {
 	t := &r.timeliness
+	_, sure := r.Now(r.View())
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.joined {
+	if !t.joined || !sure {
 		return false
 	}
 	then := t.leadAt(came, t.logTime)

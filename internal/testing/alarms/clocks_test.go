@@ -1,7 +1,6 @@
 package alarms_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -38,24 +37,11 @@ func TestTwoClocksThatLeapDoNotMoveLogTime(t *testing.T) {
 
 func TestLogTimeInTheFutureRaisesAnAlarmUntilItComes(t *testing.T) {
 	c, hosts := hostTwoVoters(t)
-	startAt := func(ahead time.Duration) { // A clock that is wrong at a start is believed.
-		for _, h := range hosts {
-			h.stop()
-			h.ahead.Store(int64(ahead))
-			h.start()
-			h.awaitReady()
-		}
-	}
-	startAt(time.Hour)
-	c.Await(func() error {
-		if logged := time.UnixMilli(c.Voters[2].Status().GetLogTimeMs()); time.Until(logged) < time.Minute {
-			return fmt.Errorf("log time is still %v", logged)
-		}
-		return nil
-	})
-	startAt(0)
+	restartAt(time.Hour, hosts)
+	awaitLeap(c)
+	restartAt(0, hosts)
 	c.Voters[2].AwaitOwnAlarm("log_time_ahead")
 	logtest.Must(c.Client("admin").Submit(c.Context(), client.Command{ID: client.NewID(), Opaque: true}))
-	startAt(time.Hour)
+	restartAt(time.Hour, hosts)
 	c.Voters[2].AwaitCleared("log_time_ahead")
 }

@@ -3,6 +3,8 @@ package sim
 import (
 	"math/rand/v2"
 	"time"
+
+	"tally/internal/consensus"
 )
 
 const leap = 1e9 // in milliseconds
@@ -46,5 +48,12 @@ func (w *world) stepSecondClock(odd *machine) {
 	m.skew = []int64{same, same, same, 0, -leap, -700, leap}[c.rand.IntN(7)]
 	if m.skew != 0 && odd.skew != 0 {
 		w.note("two wrong clocks", m.identity)
+	}
+}
+
+// checkPace demands that no entry could be dated ahead of the true time, but for the rounding of two clocks.
+func (m *machine) checkPace(now consensus.Clock) {
+	if ahead := m.core.Pace().At(now) - m.w.trueTime(); ahead > 1 {
+		m.w.fail("time", "the paced time of %s is %d ms ahead", m.identity, ahead)
 	}
 }
