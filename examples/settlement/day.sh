@@ -9,31 +9,31 @@ as() { tally --connection "$cluster/users/$1" --timeout 1m "${@:2}"; }
 
 # The house is the issuer. Member n has the euro account 10n and the dollar account 20n.
 as admin reserve 1 999
-as admin open 100 --asset EUR --issuing
-as admin open 200 --asset USD --issuing
+as admin open 100 --asset EUR --issuing --decimals 2
+as admin open 200 --asset USD --issuing --decimals 2
 n=0
 for member in north south west; do
   n=$((n + 1))
-  as admin open "10$n" --asset EUR --owner "$member" --amount 1000000 --from 100
-  as admin open "20$n" --asset USD --owner "$member" --amount 500000 --from 200
+  as admin open "10$n" --asset EUR --owner "$member" --amount 10000.00 --from 100
+  as admin open "20$n" --asset USD --owner "$member" --amount 5000.00 --from 200
   # The house can debit a member only as far as the member lets it.
-  as "$member" mandate "10$n" admin 2000000
-  as "$member" mandate "20$n" admin 2000000
+  as "$member" mandate "10$n" admin 20000.00
+  as "$member" mandate "20$n" admin 20000.00
 done
-as admin limit 103 500000
+as admin limit 103 5000.00
 
 # North pays from a spreadsheet. Running this line again would pay nothing twice.
 cp "$here/payments.csv" "$out"
 as north bulk "$out/payments.csv" --batch "north-$day" --decimals 2
 
 # West reserves funds for two deliveries. One arrives in part, and the other is called off.
-as west hold 203 201 120000 --for 8h --payee north --reference BOND-1 --date $day
-as west hold 203 202 80000 --for 8h --payee south --reference BOND-2 --date $day
-as west post BOND-1 100000
+as west hold 203 201 1200.00 --asset USD --for 8h --payee north --reference BOND-1 --date $day
+as west hold 203 202 800.00 --asset USD --for 8h --payee south --reference BOND-2 --date $day
+as west post BOND-1 1000.00
 as west void BOND-2
 
 # South returns part of north's first payment.
-as south return 102 INV-1001 5000 --submitter north
+as south return 102 INV-1001 50.00 --submitter north
 
 # The netting cycle moves far more than any member holds. Only the net positions need funds.
 as admin legs "$here/cycle.csv" --decimals 2 --reference CYCLE-1 --date $day

@@ -114,7 +114,7 @@ func TestEveryCommandWorksOverPlainJSON(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	post := ledgerPoster(t, c)
-	c.MustRun("open", "1", "--issuing", "--asset", "EUR")
+	c.MustRun("open", "1", "--issuing", "--asset", "EUR", "--decimals", "0")
 	c.MustRun("open", "2", "--count", "2", "--owner", "poster", "--asset", "EUR", "--amount", "100", "--from", "1")
 	const pay = `{ID, "transfer": {"from": 2, "to": 3, "amount": 10, "payee": "poster"}, "reference": {"text": "P", "date": "2025-01-01"}}`
 	for _, call := range [][3]string{

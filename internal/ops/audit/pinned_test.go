@@ -83,7 +83,7 @@ func settle(c *testcluster.Cluster, at func(name string) string) {
 	c.JoinUser("gone", pki.Reader)
 	c.MustRun("credentials", "revoke", "gone")
 	c.MustRun("bounds", "holds=50")
-	c.MustRun("open", "10", "--asset", "EUR", "--issuing")
+	c.MustRun("open", "10", "--asset", "EUR", "--issuing", "--decimals", "0")
 	c.MustRun("open", "11", "--asset", "EUR", "--count", "3", "--amount", "1000", "--from", "10")
 	c.MustRun("reserve", "100", "199", "--owner", "alice")
 	c.MustRun("mandate", "11", "alice", "500")

@@ -2,8 +2,7 @@ package cli
 
 import (
 	"cmp"
-	"math"
-	"strconv"
+	"context"
 
 	"github.com/spf13/cobra"
 
@@ -17,20 +16,15 @@ import (
 type arguments struct {
 	args   []string
 	readIn verify.ClusterID // of a hold's index
-	err    error
+	typed  typedAmount
+	// prepare, unless it is nil, runs once the command is known to be well formed.
+	prepare func() error
+	err     error
 }
 
 func (p *arguments) number(place int, what string) uint64 {
 	n, err := parseNumber(what, p.args[place])
 	p.err = cmp.Or(p.err, err)
-	return n
-}
-
-func (p *arguments) amount(place int, what string) int64 {
-	n, err := strconv.ParseInt(p.args[place], 10, 64)
-	if err != nil || n < 0 {
-		p.err = cmp.Or(p.err, usageError("%s must be a whole number of the smallest unit, up to %d, not %q", what, int64(math.MaxInt64), p.args[place]))
-	}
 	return n
 }
 
@@ -62,6 +56,19 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 		if err := ledger.Check(c); err != nil {
 			return withExit(exitUsage, err)
 		}
+		if p.prepare != nil {
+			if err := p.prepare(); err != nil {
+				return err
+			}
+		}
+		minorUnits, _ := command.Flags().GetBool(minorUnitsFlag)
+		if minorUnits && p.typed.places > 0 {
+			return usageError("with --minor-units, %s is a whole number, not %q", p.typed.what, p.typed.text)
+		} else if !minorUnits && p.typed.units != 0 {
+			f.check = func(ctx context.Context, r *client.Reader) error {
+				return a.checkAmount(ctx, r, p.typed, f.id != "" || reference != "")
+			}
+		}
 		built := client.LedgerCommand(c, "")
 		built.ReadIn = p.readIn
 		return a.submit(command, f, built)
@@ -74,26 +81,43 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 
 func (a *app) openCommand() *cobra.Command {
 	var open ledger.Open
-	command := a.ledgerCommand(&cobra.Command{
+	var amount string
+	var decimals uint8
+	command := &cobra.Command{
 		Use:   "open ACCOUNT",
 		Short: "Open an account of the ledger",
 		Long: `Open an account, which is known by its number. Only its owner may debit it.
-Only the cluster's issuer may use --issuing, --owner and --count.`,
-		Example: `  tally open 1 --issuing --asset EUR
-  tally open 100 --asset EUR --owner alice --amount 5000 --from 1`,
-	}, cobra.ExactArgs(1), func(p *arguments) ledger.Command {
+Only the cluster's issuer may use --issuing, --decimals, --owner and --count.`,
+		Example: `  tally open 1 --issuing --asset EUR --decimals 2
+  tally open 100 --asset EUR --owner alice --amount 50.00 --from 1`,
+	}
+	a.ledgerCommand(addMinorUnitsFlag(command), cobra.ExactArgs(1), func(p *arguments) ledger.Command {
 		open.Account = p.number(0, "ACCOUNT")
 		if open.Count == 0 {
 			p.err = usageError("--count must be 1 to %d", ledger.MaxOpen)
 		}
+		if amount != "" {
+			open.Amount = p.amount(amount, "--amount", "", assetNamed(open.Asset))
+		}
+		var places *uint8
+		if command.Flags().Changed("decimals") {
+			places = &decimals
+			p.err = cmp.Or(p.err, withExit(exitUsage, ledger.Check(ledger.Define{Decimals: decimals})))
+			if !open.Issuing {
+				p.err = usageError("--decimals goes with an asset's --issuing account; for an asset that has accounts, use tally asset")
+			}
+		}
+		p.prepare = func() error { return a.prepareAsset(command.Context(), open, places) }
 		return open
 	})
 	flags := command.Flags()
 	flags.StringVar(&open.Asset, "asset", "", "the `code` of what it holds, such as EUR (default the unnamed asset)")
 	flags.BoolVar(&open.Issuing, "issuing", false, "let the account go negative, which is how money enters")
 	flags.StringVar(&open.Owner, "owner", "", "the `name` that may debit it (default yours)")
+	flags.BoolVar(&open.ToBeInvited, "to-be-invited", false, "the owner has no credential or invitation yet; whoever gets that name will own the account")
+	flags.Uint8Var(&decimals, "decimals", 0, "give a new asset this `number` of decimal places, for good")
 	flags.Uint32Var(&open.Count, "count", 1, "open this many consecutive accounts")
-	flags.Int64Var(&open.Amount, "amount", 0, "move this much into each new account")
+	flags.StringVar(&amount, "amount", "", "move this `amount` into each new account")
 	flags.Uint64Var(&open.From, "from", 0, "the `account` that --amount comes from")
 	command.MarkFlagsRequiredTogether("amount", "from")
 	return command
@@ -105,14 +129,18 @@ func addPayeeFlag(command *cobra.Command, payee *string) *cobra.Command {
 }
 
 func (a *app) transferCommand() *cobra.Command {
-	var payee string
-	return addPayeeFlag(a.ledgerCommand(&cobra.Command{
+	var t ledger.Transfer
+	command := a.ledgerCommand(&cobra.Command{
 		Use:   "transfer FROM TO AMOUNT",
 		Short: "Move an amount between two accounts",
-		Example: `  tally transfer 100 101 250 --memo "invoice 17"
-  tally transfer 100 101 250 --reference INV-17 --date 2027-01-05 --payee bob
-  tally transfer 100 101 250 --id "$(tally id)" --receipt invoice-17.json`,
+		Long:  "Move an amount between two accounts. Write it with all of its asset's decimal places, if that has any.",
+		Example: `  tally transfer 100 101 2.50 --asset EUR --memo "invoice 17"
+  tally transfer 100 101 2.50 --reference INV-17 --date 2027-01-05 --payee bob
+  tally transfer 100 101 250 --minor-units --id "$(tally id)" --receipt invoice-17.json`,
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
-		return ledger.Transfer{From: p.number(0, "FROM"), To: p.number(1, "TO"), Amount: p.amount(2, "AMOUNT"), Payee: payee}
-	}), &payee)
+		t.From, t.To = p.number(0, "FROM"), p.number(1, "TO")
+		t.Amount = p.amount(p.args[2], "AMOUNT", t.Asset, assetOfAccount(t.From))
+		return t
+	})
+	return addAmountFlags(addPayeeFlag(command, &t.Payee), &t.Asset)
 }

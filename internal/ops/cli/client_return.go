@@ -19,6 +19,7 @@ const maxSearched = 200_000
 
 func (a *app) returnCommand() *cobra.Command {
 	var submitter string
+	var back ledger.Return
 	var readIn verify.ClusterID
 	command := &cobra.Command{
 		Use:   "return ACCOUNT PAYMENT AMOUNT",
@@ -26,13 +27,14 @@ func (a *app) returnCommand() *cobra.Command {
 		Long: `Pay back a transfer that was booked under a reference. ACCOUNT is your end of it.
 PAYMENT is its reference, with --submitter, or else its index in tally history.
 The payee may return any payment, and the payer one that the payee collected under a mandate.`,
-		Example: "  tally return 101 INV-17 250 --submitter alice",
+		Example: "  tally return 101 INV-17 2.50 --submitter alice",
 	}
 	command.Flags().StringVar(&submitter, "submitter", "", "the `name` that booked the payment under the reference PAYMENT")
 	addReadInFlag(command, &readIn)
 	command.MarkFlagsMutuallyExclusive("submitter", "read-in")
-	return a.ledgerCommand(command, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
-		account, back := p.number(0, "ACCOUNT"), ledger.Return{Amount: p.amount(2, "AMOUNT")}
+	return a.ledgerCommand(addAmountFlags(command, &back.Asset), cobra.ExactArgs(3), func(p *arguments) ledger.Command {
+		account := p.number(0, "ACCOUNT")
+		back.Amount = p.amount(p.args[2], "AMOUNT", back.Asset, assetOfAccount(account))
 		entry, isIndex := asIndex(p.args[1])
 		if submitter == "" && !isIndex {
 			p.err = cmp.Or(p.err, usageError("two names may use the reference %q, so say who booked the payment with --submitter", p.args[1]))

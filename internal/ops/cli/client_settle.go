@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -18,22 +17,23 @@ import (
 func (a *app) settleCommands() []*cobra.Command {
 	return []*cobra.Command{
 		a.legsCommand(), a.holdCommand(), a.postCommand(), a.voidCommand(), a.mandateCommand(), a.returnCommand(),
-		a.limitCommand(), a.freezeCommand("freeze", true), a.freezeCommand("unfreeze", false), a.closeCommand(), a.reserveCommand(),
+		a.limitCommand(), a.freezeCommand("freeze", true), a.freezeCommand("unfreeze", false), a.closeCommand(), a.reserveCommand(), a.assetCommand(),
 	}
 }
 
 func (a *app) holdCommand() *cobra.Command {
-	var payee string
-	var timeout time.Duration
+	var h ledger.Hold
 	command := addPayeeFlag(a.ledgerCommand(&cobra.Command{
 		Use:     "hold FROM TO AMOUNT",
 		Short:   "Reserve funds for a transfer",
 		Long:    "Reserve funds until the hold is posted, is voided or expires. Its --reference names it afterwards.",
-		Example: "  tally hold 100 101 250 --for 72h --reference ORDER-9 --date 2027-01-05",
+		Example: "  tally hold 100 101 2.50 --for 72h --reference ORDER-9 --date 2027-01-05",
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
-		return ledger.Hold{From: p.number(0, "FROM"), To: p.number(1, "TO"), Amount: p.amount(2, "AMOUNT"), Payee: payee, Timeout: timeout}
-	}), &payee)
-	daysVar(command, &timeout, "for", 0, "how long the funds stay reserved")
+		h.From, h.To = p.number(0, "FROM"), p.number(1, "TO")
+		h.Amount = p.amount(p.args[2], "AMOUNT", h.Asset, assetOfAccount(h.From))
+		return h
+	}), &h.Payee)
+	daysVar(addAmountFlags(command, &h.Asset), &h.Timeout, "for", 0, "how long the funds stay reserved")
 	_ = command.MarkFlagRequired("for")
 	_ = command.MarkFlagRequired("reference")
 	return command
@@ -81,18 +81,20 @@ func asIndex(word string) (_ uint64, isIndex bool) {
 	return index, strconv.FormatUint(index, 10) == word
 }
 
-const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger. If it is the hold's reference, add --by-reference"
+const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger, and ends none after tally upgrade finish. If it is the hold's reference, add --by-reference"
 
 func (a *app) postCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "post HOLD AMOUNT",
 		Short:   "Pay all or part of a hold, and free the rest",
-		Example: "  tally post ORDER-9 200\n  tally post 4711 200 --by-reference",
+		Example: "  tally post ORDER-9 2.00\n  tally post 4711 2.00 --by-reference",
 	}
 	hold := a.addEndedHoldFlags(command)
-	return a.ledgerCommand(command, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
-		amount := p.amount(1, "AMOUNT")
-		return ledger.Post{Hold: hold(p), Amount: amount}
+	var post ledger.Post
+	return a.ledgerCommand(addAmountFlags(command, &post.Asset), cobra.ExactArgs(2), func(p *arguments) ledger.Command {
+		post.Hold = hold(p)
+		post.Amount = p.amount(p.args[1], "AMOUNT", post.Asset, assetOfHold(post.Hold))
+		return post
 	})
 }
 
@@ -103,22 +105,28 @@ func (a *app) voidCommand() *cobra.Command {
 }
 
 func (a *app) mandateCommand() *cobra.Command {
-	return a.ledgerCommand(&cobra.Command{
+	var m ledger.Mandate
+	return addAmountFlags(a.ledgerCommand(&cobra.Command{
 		Use:     "mandate ACCOUNT NAME LIMIT",
 		Short:   "Let another name debit your account, up to a total",
 		Long:    "Let NAME debit your account by up to LIMIT in all. It replaces that name's earlier mandate, and a LIMIT of 0 ends it.",
-		Example: "  tally mandate 100 house 1000000",
+		Example: "  tally mandate 100 house 10000.00",
 	}, cobra.ExactArgs(3), func(p *arguments) ledger.Command {
-		return ledger.Mandate{Account: p.number(0, "ACCOUNT"), Name: p.args[1], Limit: p.amount(2, "LIMIT")}
-	})
+		m.Account, m.Name = p.number(0, "ACCOUNT"), p.args[1]
+		m.Limit = p.amount(p.args[2], "LIMIT", m.Asset, assetOfAccount(m.Account))
+		return m
+	}), &m.Asset)
 }
 
 func (a *app) limitCommand() *cobra.Command {
-	return a.ledgerCommand(&cobra.Command{
-		Use: "limit ACCOUNT CREDIT", Short: "Set how far an account may go negative (issuer)", Example: "  tally limit 100 50000",
+	var l ledger.Limit
+	return addAmountFlags(a.ledgerCommand(&cobra.Command{
+		Use: "limit ACCOUNT CREDIT", Short: "Set how far an account may go negative (issuer)", Example: "  tally limit 100 500.00",
 	}, cobra.ExactArgs(2), func(p *arguments) ledger.Command {
-		return ledger.Limit{Account: p.number(0, "ACCOUNT"), Credit: p.amount(1, "CREDIT")}
-	})
+		l.Account = p.number(0, "ACCOUNT")
+		l.Credit = p.amount(p.args[1], "CREDIT", l.Asset, assetOfAccount(l.Account))
+		return l
+	}), &l.Asset)
 }
 
 func (a *app) freezeCommand(verb string, frozen bool) *cobra.Command {

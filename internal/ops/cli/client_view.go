@@ -106,6 +106,9 @@ func (v entryView) refusal() error {
 		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), takenForIndex))
 	}
 	detail := ""
+	if v.mayLackOwner() {
+		detail = "; check the spelling of --owner against tally credentials holders, and invite that name first or add --to-be-invited"
+	}
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)
 	}
@@ -113,6 +116,13 @@ func (v entryView) refusal() error {
 		detail = fmt.Sprintf("; see entry %d", v.FirstEntry)
 	}
 	return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s%s)", v.Index, v.code, v.code.Meaning(), detail))
+}
+
+// mayLackOwner allows for a plain open, whose result has no code of its own for an unknown owner.
+func (v entryView) mayLackOwner() bool {
+	command, _ := ledger.ParseCommand(v.Command)
+	open, plain := command.(ledger.Open)
+	return v.code == ledger.UnknownOwner || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
 }
 
 // note is the attachment in a few words.

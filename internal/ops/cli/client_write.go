@@ -21,6 +21,8 @@ import (
 type writeFlags struct {
 	forLedger                 bool // the command is built from fields, and not given as bytes
 	id, memo, attach, receipt string
+	// check, unless it is nil, may still stop the command by what it reads.
+	check func(context.Context, *client.Reader) error
 }
 
 func (f *writeFlags) add(command *cobra.Command) *cobra.Command {
@@ -177,6 +179,11 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
+	if f.check != nil {
+		if err := f.check(ctx, cl.Reader); err != nil {
+			return err
+		}
+	}
 	c.Confirm = true
 	receipt, err := cl.Submit(ctx, c)
 	switch {
