@@ -8,6 +8,12 @@ const (
 	returnTotalAt = 16
 )
 
+// hasReturnsBit is set in the entry of a payment's row in a run if a row with its total stands beside it.
+// So a search that has lost that row does not pass for one of a payment with no returns.
+const hasReturnsBit = 1 << 63
+
+func (r row) referenceEntry() uint64 { return r.u64(referenceEntryAt) &^ hasReturnsBit }
+
 // totalKey is the key of the row that stands beside a payment's in a run, with the total returned in place of the contents.
 // It has the same prefix, so a search finds both.
 func totalKey(key Digest) Digest {
@@ -15,7 +21,7 @@ func totalKey(key Digest) Digest {
 	return key
 }
 
-// returnable gives the row of a payment's reference, or nil, and how much of it was returned.
+// returnable gives the row of a payment's reference, or nil, and how much of it was returned, which is negative if that cannot be told.
 func (b *book) returnable(key Digest) (payment row, returned int64, inWindow bool) {
 	if at, known := b.referenceSlots.find(key); known {
 		if total, has := b.returnSlots[key]; has {
@@ -29,6 +35,8 @@ func (b *book) returnable(key Digest) (payment row, returned int64, inWindow boo
 	}
 	if total, has := b.runs.find(&b.runs.search, totalKey(key)); has && total.Run == f.Run {
 		returned = row(total.Row[:]).i64(referenceContentsAt)
+	} else if row(f.Row[:]).u64(referenceEntryAt)&hasReturnsBit != 0 {
+		returned = -1
 	}
 	return f.Row[:], returned, false
 }
@@ -49,7 +57,7 @@ func (b *book) payBack(submitter string, r Return) Code {
 	key := b.referenceKey(p.Submitter, p.Reference.Text)
 	payment, returned, inWindow := b.returnable(key)
 	switch {
-	case payment == nil && !b.sees(&b.runs.search, p.Submitter, key):
+	case payment == nil && !b.sees(&b.runs.search, p.Submitter, key), returned < 0:
 		return TooOld
 	case payment == nil || payment.u64(referenceContentsAt) != b.contentsHash(key, p.Reference, p.transfer()):
 		return NoPayment
@@ -61,7 +69,7 @@ func (b *book) payBack(submitter string, r Return) Code {
 	}
 	if !inWindow { // A run never changes, so the payment comes back, and leaves again with its new total.
 		b.remember(b.name(p.Submitter), key, payment.u64(referenceContentsAt), blockDateAt, p.Reference.Date.UnixMilli()).
-			setU64(referenceEntryAt, payment.u64(referenceEntryAt))
+			setU64(referenceEntryAt, payment.referenceEntry())
 	}
 	at, returnedBefore := b.returnSlots[key]
 	if !returnedBefore {

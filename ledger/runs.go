@@ -119,9 +119,11 @@ func (b *book) spill(n *name, at slot) {
 		if machine.IsFree(r) {
 			continue
 		}
-		copy(x.resident.add(open, x.kept), r)
+		moved := x.resident.add(open, x.kept)
+		copy(moved, r)
 		added++
 		if returned, has := b.returnSlots[Digest(r)]; has {
+			moved.setU64(referenceEntryAt, r.u64(referenceEntryAt)|hasReturnsBit)
 			total, key := x.resident.add(open, x.kept), totalKey(Digest(r))
 			copy(total, key[:])
 			total.setU64(referenceEntryAt, r.u64(referenceEntryAt))

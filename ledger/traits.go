@@ -12,13 +12,17 @@ var (
 func (*Ledger) Quick() {}
 
 // Bounds implements machine.Bounded.
-func (*Ledger) Bounds() map[string]uint64 {
+func (l *Ledger) Bounds() map[string]uint64 { return l.BoundsUnder(l.Version()) }
+
+// BoundsUnder gives the defaults of one version. That of "references" is higher once a node keeps runs for the ledger.
+func (l *Ledger) BoundsUnder(version uint64) map[string]uint64 {
 	defaults := map[string]uint64{}
-	for b, name := range boundNames {
-		defaults[name] = defaultBounds[b]
+	for b, value := range readBounds(nil, version) {
+		defaults[boundNames[b]] = value
 	}
-	defaults[boundNames[boundReferences]] = defaultReferences
-	defaults[boundNames[boundAllAccounts]] = MaxAccounts
+	if version >= 6 && l.hosted {
+		defaults[boundNames[boundReferences]] = defaultReferences
+	}
 	return defaults
 }
 

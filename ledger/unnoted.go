@@ -53,7 +53,7 @@ func (b *book) partlyNotedUntil(owner string) uint64 {
 		return 0
 	}
 	// Only a hold from before version 4 can lack a reference.
-	mayHaveHeld := b.notesBegan() != 0 || n.blockCount()+len(n.queues[queueUndated]) > 0 || own.i64(nameFloorAt) != 0
+	mayHaveHeld := b.notesBegan() != 0 || n.blockCount()+len(n.queues[queueUndated])+len(n.runs) > 0 || own.i64(nameFloorAt) != 0
 	if mayHaveHeld && r.u32(partlyNotedHoldsAt) > 0 || own.u32(nameCountsAt+4*int(boundAccounts)) > 0 {
 		return r.u64(0)
 	}

@@ -56,7 +56,6 @@ type Applier struct {
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
 	a := &Applier{machine: m, runs: runsOf(m), Watch: func(string, int64) func() { return func() {} }}
-	a.submitters.known = map[string]*submitter{}
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)
