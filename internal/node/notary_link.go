@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -77,9 +78,10 @@ func (l *notaryLink) connect() *notaries {
 }
 
 // allowed reports whether every node's build knows notaries.
-func (l *notaryLink) allowed() bool {
-	return max(l.node.Genesis.BirthRules(), l.node.replica.Facts().Rules()) >= verify.FourthRules
-}
+func (l *notaryLink) allowed() bool { return l.node.rules() >= verify.FourthRules }
+
+// rules are those that every node's build is known to have, even before the log's first entry.
+func (n *node) rules() uint64 { return max(n.Genesis.BirthRules(), n.replica.Facts().Rules()) }
 
 func (l *notaryLink) caller() notary.Caller {
 	if n := l.notaries.Load(); n != nil {
@@ -149,7 +151,7 @@ func (l *notaryLink) askPeers(ctx context.Context) {
 	defer asking.Wait()
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		asking.Go(func() {
-			found, err := adminAt(votersOnly{web, n.name}, address).FindNotary(ctx, &tallyv1.FindNotaryRequest{})
+			found, err := adminAt(votersOnly{Client: web, self: n.name}, address).FindNotary(ctx, &tallyv1.FindNotaryRequest{})
 			if err == nil && l.change(func() error { return l.book.Learn(found.GetAppointment()) }) == nil { // Else the next round tries again.
 				l.told.Store(true)
 			}
@@ -161,6 +163,7 @@ func (l *notaryLink) askPeers(ctx context.Context) {
 type votersOnly struct {
 	*http.Client
 	self string
+	only string // if set, the one voter whose answer counts
 }
 
 func (v votersOnly) Do(request *http.Request) (*http.Response, error) {
@@ -174,6 +177,9 @@ func (v votersOnly) Do(request *http.Request) (*http.Response, error) {
 	}
 	if peer.Name == v.self {
 		return nil, errors.Join(voter.ErrAwaitsPeer, response.Body.Close())
+	}
+	if v.only != "" && peer.Name != v.only {
+		return nil, errors.Join(fmt.Errorf("%s answers in place of %s", peer.Name, v.only), response.Body.Close())
 	}
 	return response, nil
 }
@@ -236,7 +242,7 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 		Address: s.Address, Name: s.Name, Requests: s.Requests, RequestSeconds: s.RequestTime.Seconds(),
 		Vouches:  s.Notary != notary.ID{} && bound == s.Notary && (voting.Notary.Vouched || voting.State == consensus.StateCandidate),
 		Stranger: errors.Is(voting.Notary.Err, appointment.ErrStranger), Certificate: certified(l.node.notarised()), Marked: voting.Notary.Marked,
-		Assured: voting.Seat >= 0 && voting.Seats[voting.Seat].Assured,
+		Assured: voting.Seat >= 0 && voting.Seats[voting.Seat].Assured, SilentSeconds: time.Since(s.Renewed).Seconds(),
 	}
 	if bound != (notary.ID{}) {
 		link.BoundTo = bound[:]
@@ -245,7 +251,7 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 		link.NextAddress = n.appointed.Status().Address
 	}
 	if problem := cmp.Or(s.Problem, voting.Notary.Err); problem != nil {
-		link.Problem = problem.Error()
+		link.Problem, link.Away = problem.Error(), errors.Is(problem, notary.ErrAway)
 	}
 	return link
 }

@@ -5,12 +5,12 @@ import (
 	"tally/verify"
 )
 
-// version is that of a request, an answer and an introduction.
-const version = 1
+// version is that of a request, an answer and an introduction. A request that is Leased differs only in its version.
+const version, leasedVersion = 1, 2
 
 // Append appends the request's encoding.
 func (r Request) Append(dst []byte) []byte {
-	w := wire.Writer(append(dst, version))
+	w := wire.Writer(append(dst, r.version()))
 	w.Raw(r.Cluster[:])
 	r.Binding.Put(&w)
 	r.To.Put(&w)
@@ -23,11 +23,19 @@ func (r Request) Append(dst []byte) []byte {
 	return w
 }
 
+func (r Request) version() uint8 {
+	if r.Leased {
+		return leasedVersion
+	}
+	return version
+}
+
 // ParseRequest decodes what Append wrote.
 func ParseRequest(raw []byte) (request Request, _ error) {
 	const digestSize = 8 + 32
 	r := wire.NewReader(raw)
-	r.Version("a request to a notary", version)
+	request.Leased = len(raw) > 0 && raw[0] == leasedVersion
+	r.Version("a request to a notary", request.version())
 	r.Fill(request.Cluster[:])
 	request.Binding, request.To = ReadBinding(r), ReadDigest(r)
 	for range r.Count(digestSize) {

@@ -23,7 +23,7 @@ func TestANotaryShowsTheNewestCertificateOfAnyRecord(t *testing.T) {
 	cluster := verify.ClusterID{1}
 	state := State{ID{2}, map[RecordID]Record{{3}: First(RecordID{3}, cluster, "a"), {4}: First(RecordID{4}, cluster, "a2")}}
 	for i, c := range []verify.Certificate{certificate(1, 7), certificate(1, 6), none, certificate(9, 8)} {
-		_, changed, _ := state.Decide("a", Request{cluster, Binding{ID{2}, RecordID{3}}, []Digest{{Syncs: uint64(i)}}, Digest{Syncs: uint64(i + 1)}, c, Reach{}})
+		_, changed, _ := state.Decide("a", Request{cluster, Binding{ID{2}, RecordID{3}}, []Digest{{Syncs: uint64(i)}}, Digest{Syncs: uint64(i + 1)}, c, Reach{}, false})
 		state.Records[changed.ID] = *changed
 	}
 	for voter, taken := range map[string]bool{"a": false, "a2": false, "b": true} {
@@ -39,7 +39,7 @@ func TestDecide(t *testing.T) {
 	cluster, own := verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}
 	state := State{own.Notary, map[RecordID]Record{own.Record: {own.Record, cluster, "a", digest(5, 5), none, Reach{}, false}}}
 	ask := func(b Binding, to Digest, from ...Digest) Request {
-		return Request{cluster, b, from, to, none, Reach{}}
+		return Request{cluster, b, from, to, none, Reach{}, false}
 	}
 	for name, c := range map[string]struct {
 		request Request
@@ -58,7 +58,7 @@ func TestDecide(t *testing.T) {
 		"a notary that went back":   {ask(own, digest(7, 7), digest(6, 6)), Unknown, false},
 		"another notary":            {ask(Binding{ID{9}, own.Record}, digest(6, 6), digest(5, 5)), Unknown, false},
 		"a record that it lacks":    {ask(Binding{own.Notary, RecordID{9}}, Digest{}), Unknown, false},
-		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), none, Reach{}}, Unknown, false},
+		"another cluster":           {Request{verify.ClusterID{9}, own, []Digest{digest(5, 5)}, digest(6, 6), none, Reach{}, false}, Unknown, false},
 		"a new record":              {ask(Binding{Record: RecordID{9}}, Digest{}), Recorded, true},
 		"opening it again":          {ask(Binding{Record: own.Record}, Digest{}), Recorded, false},
 	} {
@@ -83,7 +83,7 @@ func TestDecide(t *testing.T) {
 
 func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 	t.Parallel()
-	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2), reach(1, 9, 4)}, Answer{Stale, ID{2}, 7, false}
+	request, answer := Request{verify.ClusterID{1}, Binding{ID{2}, RecordID{3}}, []Digest{digest(4, 5), digest(6, 7)}, digest(8, 9), certificate(1, 2), reach(1, 9, 4), false}, Answer{Stale, ID{2}, 7, false}
 	if got, err := ParseRequest(request.Append(nil)); err != nil || !reflect.DeepEqual(got, request) {
 		t.Errorf("%+v, %v", got, err)
 	}

@@ -25,6 +25,14 @@ type Service struct {
 	Witness func(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
 	// Voter is nil on a learner or notary.
 	Voter Voter
+	// Notary is nil on a voter or learner.
+	Notary Notary
+}
+
+// Notary takes an admin's word. Its errors are of type [*connect.Error].
+type Notary interface {
+	Excuse(context.Context) error
+	Warn(context.Context, *tallyv1.WarnNotaryRequest) error
 }
 
 // Voter carries out an admin's requests. Its errors are of type [*connect.Error].
@@ -34,6 +42,7 @@ type Voter interface {
 	Move(context.Context) error
 	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) error
 	FindNotary(voter string) (appointment []byte)
+	AnswerNotary(context.Context, *tallyv1.AnswerNotaryRequest) *tallyv1.AnswerNotaryResponse
 	Depose(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
 	ListCallers() *tallyv1.ListCallersResponse
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
@@ -125,4 +134,36 @@ func (s *Service) FindNotary(ctx context.Context, _ *tallyv1.FindNotaryRequest) 
 		return nil, err
 	}
 	return &tallyv1.FindNotaryResponse{Appointment: s.Voter.FindNotary(pki.IdentityFrom(ctx).Name)}, nil
+}
+
+// AnswerNotary implements the admin service.
+func (s *Service) AnswerNotary(ctx context.Context, request *tallyv1.AnswerNotaryRequest) (*tallyv1.AnswerNotaryResponse, error) {
+	if err := s.requireOnVoter(ctx, pki.Notary); err != nil {
+		return nil, err
+	}
+	return s.Voter.AnswerNotary(ctx, request), nil
+}
+
+func (s *Service) requireAdminAndNotary(ctx context.Context) error {
+	err := require(ctx, pki.Admin)
+	if err == nil && s.Notary == nil {
+		return connect.NewError(connect.CodeFailedPrecondition, "this node is no notary")
+	}
+	return err
+}
+
+// ExcuseNotary implements the admin service.
+func (s *Service) ExcuseNotary(ctx context.Context, _ *tallyv1.ExcuseNotaryRequest) (*tallyv1.ExcuseNotaryResponse, error) {
+	if err := s.requireAdminAndNotary(ctx); err != nil {
+		return nil, err
+	}
+	return &tallyv1.ExcuseNotaryResponse{}, s.Notary.Excuse(ctx)
+}
+
+// WarnNotary implements the admin service.
+func (s *Service) WarnNotary(ctx context.Context, request *tallyv1.WarnNotaryRequest) (*tallyv1.WarnNotaryResponse, error) {
+	if err := s.requireAdminAndNotary(ctx); err != nil {
+		return nil, err
+	}
+	return &tallyv1.WarnNotaryResponse{}, s.Notary.Warn(ctx, request)
 }

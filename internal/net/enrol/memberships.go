@@ -55,6 +55,9 @@ func (m *Memberships) Keep(history *verify.History) error {
 	return jsonfile.Write(m.path, history.Handovers(), 0o644)
 }
 
+// History is the newest that was kept.
+func (m *Memberships) History() *verify.History { return m.history.Load() }
+
 // LastHandover returns the certificate that ended the last epoch that is known to be over, or zero.
 func (m *Memberships) LastHandover() verify.Certificate {
 	if handovers := m.history.Load().Handovers(); len(handovers) > 0 {

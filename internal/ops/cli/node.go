@@ -86,11 +86,11 @@ func settingFlags(role pki.Roles, s *config.Node) *pflag.FlagSet {
 	flags.StringVar(&s.Proxy, "proxy", s.Proxy, "socks5://HOST:PORT for every outgoing connection")
 	flags.StringSliceVar(&s.Peers, "peer", s.Peers, "HOST:PORT of a node to ask first")
 	flags.StringVar(&s.Probes, "probes", s.Probes, "HOST:PORT at which to answer /livez, /readyz and gRPC health checks with no TLS (default: none)")
+	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the rollback marker (default /dev/shm/tally)")
 	if role == pki.Notary {
 		return flags
 	}
 	flags.Var(&s.StopDelay, "stop-delay", "after SIGTERM, go on serving for this long while not ready, so that a balancer can notice")
-	flags.StringVar(&s.MarkDir, "mark-dir", s.MarkDir, "memory-backed folder for the rollback marker (default /dev/shm/tally)")
 	flags.StringVar(&s.Archive, "archive", s.Archive, "a folder or s3://BUCKET/PREFIX that keeps the whole log")
 	flags.Var(&s.Retain, "retain", "keep about this much log, such as 500GiB, and leave the rest to the archive (default: keep all)")
 	flags.Var(&s.Memory, "memory", "how much memory the node may use, such as 4GiB (default: its cgroup's limit, or the host's memory)")

@@ -15,6 +15,7 @@ import (
 
 	"tally/client"
 	"tally/internal/net/pki"
+	"tally/internal/notary/lease"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 	"tally/verify"
@@ -35,10 +36,11 @@ First it asks the learners, the archive and your own folder for their newest cer
 disks cannot account for one. If your word is false and no witness can show it, the log forks.
 
 A cluster with notaries goes on by itself once all three voters are back. It needs this command only if a voter stays
-away, or if two notaries are lost. With --notary it takes your further word that the last one will never answer again.
+away, or if two notaries are lost. A notary that has been rebooted waits for both other seats, and --without ends that
+wait. With --notary, the command waits until the old notary has been silent for a minute, and one seat must keep its own.
 
-It does nothing while the log is going on. It waits for a minute unless given --timeout. The exit code is 4 for a
-refusal, and 3 if a voter does not answer.`,
+It does nothing while the log is going on. It waits for a minute, or three with --notary, unless given --timeout.
+The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
 		Example: `  tally resume --never-restored
   tally resume --never-restored --without c
   tally resume --never-restored --notary a=fra-3.example:7400 --notary b=par-3.example:7400
@@ -59,6 +61,9 @@ refusal, and 3 if a voter does not answer.`,
 			}
 			if !command.Flags().Changed("timeout") {
 				a.timeout = time.Minute // each learner that is cut off takes seconds to give up on
+				if len(r.Notaries) > 0 {
+					a.timeout += 2 * lease.Length
+				}
 			}
 			return a.resume(command.Context(), r)
 		},
@@ -89,12 +94,15 @@ func (a *app) resume(ctx context.Context, r operator.Resumption) error {
 	o.Enrol(site.LearnersBeside(string(r.Folder))...)
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
+	r.Waits = func(left time.Duration) {
+		fmt.Fprintf(a.stderr, "Waiting for %v, until the old notaries have been silent for so long that they would ask before they vouch again.\n", left)
+	}
 	found, err := o.Resume(ctx, r)
 	if err == nil || found.Disks != nil {
 		err = cmp.Or(err, a.print(found, func(w io.Writer) {
 			printResumed(w, found, err == nil)
 			if err == nil && len(r.Notaries) > 0 && !r.DryRun {
-				fmt.Fprintln(w, "Revoke the notaries that were replaced, and keep them switched off. They would vouch for copies of their voters from this outage.")
+				fmt.Fprintln(w, "Revoke the notaries that were replaced, and keep them switched off.")
 			}
 		}))
 	}
@@ -172,7 +180,7 @@ func printResumed(w io.Writer, r operator.Resumed, succeeded bool) {
 	}
 	fmt.Fprintln(w)
 	switch {
-	case succeeded && r.Permits > 0:
+	case succeeded && (r.Permits > 0 || len(r.Excused) > 0):
 		fmt.Fprintf(w, "The log is going on again, in epoch %d.\n", r.Epoch)
 	case succeeded:
 		fmt.Fprintln(w, "Nothing speaks against resuming. No permit was issued.")

@@ -62,7 +62,11 @@ func (c *Cluster) checkVoters() {
 		c.raise("", "resume_needed", "two or three voters cannot prove that their disks are current, as at a first start or after a power cut, so new commands wait",
 			"If you are certain that two of the voters' disks were never restored, and that no copy of them has run: tally resume --never-restored")
 	}
-	if silent := c.countVoters(func(n Node) bool { return n.notary().GetProblem() != "" }); voting < 2 && silent >= 2 {
+	if voting < 2 && c.countVoters(func(n Node) bool { return n.notary().GetAway() }) > 0 {
+		c.raise("", "notary_away", "a notary has been rebooted or out of touch, and has not heard from both other seats since, so new commands wait",
+			"Bring back the seat that it names, with its notary. If that cannot come back, and both other disks were never restored: tally resume --never-restored --without SEAT")
+	}
+	if silent := c.countVoters(func(n Node) bool { return n.notarysSilence() != "" }); voting < 2 && silent >= 2 {
 		c.raise("", "notaries_lost", fmt.Sprintf("the notaries of %d voters do not answer, so new commands wait", silent),
 			`Start them, and the log goes on by itself. If two are lost for good, follow "Lose two notaries" in docs/runbooks.md.`)
 	}

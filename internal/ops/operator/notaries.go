@@ -16,6 +16,14 @@ import (
 // notary is a voter's own word on its notary. It is nil if the voter has none, or does not answer.
 func (n Node) notary() *tallyv1.NotaryLink { return n.Status.GetVoter().GetNotary() }
 
+// notarysSilence says why a voter's notary does not answer, if it does not. One that is away answers, and only records no vote.
+func (n Node) notarysSilence() string {
+	if n.notary().GetAway() {
+		return ""
+	}
+	return n.notary().GetProblem()
+}
+
 // notaryLacks says what keeps a voter's notary from being in order, as far as that voter has said.
 func (n Node) notaryLacks() string {
 	switch link := n.notary(); {
@@ -44,7 +52,7 @@ func (c *Cluster) listNotaries(guide *tallyv1.NodeStatus, answers map[string]ans
 		switch status := answers[address].status; {
 		case status.GetNotary() != nil:
 			node.Name, node.State, node.Version, node.Status = status.GetName(), Serving, status.GetVersion(), status
-		case link.GetProblem() != "":
+		case voter.notarysSilence() != "":
 			node.State = Unreachable
 		}
 		if node.Detail = voter.notaryLacks(); node.Detail != "" && node.State != Unreachable {
@@ -66,8 +74,8 @@ func (c *Cluster) checkNotaries() {
 		return
 	}
 	for _, notary := range c.Notaries {
-		if keepsNoCertificate(notary.Status) && c.rules() >= verify.FifthRules {
-			c.raise(notary.Name, "notary_outdated", notary.lacksVeto(), "Restart this notary with the voters' build.")
+		if outdated := outdatedNotary(notary.Status, c.rules()); outdated != "" {
+			c.raise(notary.Name, "notary_outdated", outdated, "Restart this notary with the voters' build.")
 		}
 	}
 	for _, voter := range c.Voters {
@@ -83,20 +91,27 @@ func (c *Cluster) checkNotaries() {
 	}
 }
 
-// keepsNoCertificate reports a notary of the fifth release, which is no witness against other voters' disks. Its status has no id.
-func keepsNoCertificate(status *tallyv1.NodeStatus) bool {
-	return status.GetNotary() != nil && len(status.GetNotary().GetId()) == 0
-}
-
-// lacksVeto says why a notary is not known to keep its voter's certificates, if it is not.
-func (n Node) lacksVeto() string {
-	switch {
-	case n.Status == nil:
-		return "it does not answer"
-	case keepsNoCertificate(n.Status):
-		return fmt.Sprintf("its build %s keeps no certificate, so it cannot veto restored disks", n.Status.GetVersion())
+// outdatedNotary says why a notary's build cannot serve under some rules, if it has answered and cannot.
+func outdatedNotary(status *tallyv1.NodeStatus, rules uint64) string {
+	switch notary := status.GetNotary(); {
+	case notary == nil:
+	case len(notary.GetId()) == 0 && rules >= verify.FifthRules:
+		return fmt.Sprintf("its build %s keeps no certificate, so it cannot veto restored disks", status.GetVersion())
+	case notary.GetNewestRules() < rules && rules >= verify.SixthRules:
+		return fmt.Sprintf("its build %s records no vote under rules %d", status.GetVersion(), rules)
 	}
 	return ""
+}
+
+// cannotServe says why a notary is not known to record votes once some rules are in force, if it is not.
+func (n Node) cannotServe(rules uint64) string {
+	if n.Status == nil {
+		return "it does not answer"
+	}
+	if awaits := n.Status.GetNotary().GetAwaits(); awaits != "" && rules >= verify.SixthRules {
+		return "it must first hear from both other seats: " + awaits
+	}
+	return outdatedNotary(n.Status, rules)
 }
 
 // notaryAt returns the first of the seated voters' notaries that has an address or a name, or the zero Node.

@@ -11,7 +11,6 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/hostport"
 	"tally/internal/node/config"
-	"tally/verify"
 )
 
 // Notarized describes a voter that votes under a notary.
@@ -135,8 +134,9 @@ func (o *Operator) checkNotary(ctx context.Context, cluster Cluster, voter Node,
 		return fmt.Errorf("the notary must be running (tally notary --config ...): %w", err)
 	case status.GetNotary() == nil:
 		return fmt.Errorf("%s at %s is no notary; make one with: tally credentials issue NAME --role notary --address HOST:PORT", status.GetName(), address)
-	case keepsNoCertificate(status) && max(cluster.rules(), cluster.comingRules) >= verify.FifthRules:
-		return fmt.Errorf("upgrade %s first: %s", status.GetName(), Node{Status: status}.lacksVeto())
+	}
+	if outdated := outdatedNotary(status, max(cluster.rules(), cluster.comingRules)); outdated != "" {
+		return fmt.Errorf("upgrade %s first: %s", status.GetName(), outdated)
 	}
 	taken := cluster.notaryAt(address, status.GetName())
 	for _, other := range cluster.Voters {

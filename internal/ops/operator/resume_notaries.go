@@ -13,8 +13,8 @@ import (
 	"tally/verify"
 )
 
-// errRehearsed ends a dry run before the first appointment.
-var errRehearsed = errors.New("the notaries could be installed")
+// errRehearsed ends a dry run before the first change to a notary.
+var errRehearsed = errors.New("nothing speaks against it")
 
 // replaceLostNotaries fails, for now, until the voters have the notaries that the resumption names.
 // Their keys under those are new, so only a permit lets the log go on.
@@ -39,7 +39,7 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 			return fmt.Errorf("new notaries are installed with all three voters, unless --without leaves one out: %w", err)
 		}
 		// One that answers may know that its voter has gone back, and a new one would not.
-		if link := voter.notary(); lacking[voter.Seat] != "" && link != nil && link.GetProblem() == "" {
+		if link := voter.notary(); lacking[voter.Seat] != "" && link != nil && voter.notarysSilence() == "" {
 			return fmt.Errorf("%w: %w: the notary of %s still answers, so leave that seat out of --notary", ErrVetoed, ErrUnreachable, voter.Name)
 		}
 	}
@@ -49,9 +49,16 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	if err := r.checkBeforeNewNotaries(ctx, cluster, lacking); err != nil {
 		return err
 	}
+	kept, err := r.keptNotaries(cluster, lacking)
+	if err != nil {
+		return err
+	}
 	if r.DryRun {
 		r.found.Needed, r.found.NewNotaries = true, lacking
 		return errRehearsed
+	}
+	if err := r.shutOutOldNotaries(ctx, cluster, lacking, kept); err != nil {
+		return err
 	}
 	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
 	voter, _ := cluster.holderOf(seat) // checkEach has found it.
@@ -126,12 +133,12 @@ func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
 	for _, voter := range cluster.Voters {
 		link := voter.notary()
 		shown := link.GetVouches() || link.GetMarked()
-		if r.Without != "" && voter.Seat != r.Without && link != nil && r.Notaries[voter.Seat] == "" && (!shown || link.GetProblem() != "") {
+		if r.Without != "" && voter.Seat != r.Without && link != nil && r.Notaries[voter.Seat] == "" && (!shown || voter.notarysSilence() != "") {
 			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\n"+
 				"Bring that notary back, or else seat %s. If its data is lost for good, name a new or reset one with --notary %s=ADDRESS",
-				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(link.GetProblem(), "it is new, or has lost its data, or knows that this disk has"), r.Without, voter.Seat)
+				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(voter.notarysSilence(), "it is new, or has lost its data, or knows that this disk has"), r.Without, voter.Seat)
 		}
-		if problem := voter.notary().GetProblem(); problem != "" && voter.Seat != r.Without {
+		if problem := voter.notarysSilence(); problem != "" && voter.Seat != r.Without {
 			silent = append(silent, fmt.Sprintf("\n  %s: %s", voter.Name, problem))
 		}
 	}

@@ -78,7 +78,7 @@ func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
 		u.examine(voter.Name, voter.Address, voter.Status, true)
 	}
 	for _, notary := range u.cluster.Notaries {
-		if reason := notary.lacksVeto(); reason != "" && u.Newest.Rules >= verify.FifthRules {
+		if reason := notary.cannotServe(u.Newest.Rules); reason != "" && u.Newest.Rules >= verify.FifthRules {
 			u.Laggards = append(u.Laggards, Laggard{Name: notary.Name, Address: notary.Address, Reason: reason, needed: notary.Status != nil})
 		}
 	}

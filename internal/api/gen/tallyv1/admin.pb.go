@@ -517,6 +517,267 @@ func (*AppointNotaryResponse) Descriptor() ([]byte, []int) {
 	return file_tally_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
+type AnswerNotaryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that the caller has verified.
+	KnownEpoch    uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerNotaryRequest) Reset() {
+	*x = AnswerNotaryRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerNotaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerNotaryRequest) ProtoMessage() {}
+
+func (x *AnswerNotaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerNotaryRequest.ProtoReflect.Descriptor instead.
+func (*AnswerNotaryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *AnswerNotaryRequest) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
+type AnswerNotaryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest epoch that the voter or its notary knows to have begun, or to be about to.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The encoded handovers that the voter has after the caller's epoch.
+	Handovers [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
+	// Why the voter cannot speak for its seat. Empty means that it does.
+	Doubt         string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerNotaryResponse) Reset() {
+	*x = AnswerNotaryResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerNotaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerNotaryResponse) ProtoMessage() {}
+
+func (x *AnswerNotaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerNotaryResponse.ProtoReflect.Descriptor instead.
+func (*AnswerNotaryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AnswerNotaryResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AnswerNotaryResponse) GetHandovers() [][]byte {
+	if x != nil {
+		return x.Handovers
+	}
+	return nil
+}
+
+func (x *AnswerNotaryResponse) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+type ExcuseNotaryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcuseNotaryRequest) Reset() {
+	*x = ExcuseNotaryRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcuseNotaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcuseNotaryRequest) ProtoMessage() {}
+
+func (x *ExcuseNotaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcuseNotaryRequest.ProtoReflect.Descriptor instead.
+func (*ExcuseNotaryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+type ExcuseNotaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExcuseNotaryResponse) Reset() {
+	*x = ExcuseNotaryResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExcuseNotaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExcuseNotaryResponse) ProtoMessage() {}
+
+func (x *ExcuseNotaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExcuseNotaryResponse.ProtoReflect.Descriptor instead.
+func (*ExcuseNotaryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+type WarnNotaryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch that the permit is to end.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarnNotaryRequest) Reset() {
+	*x = WarnNotaryRequest{}
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarnNotaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarnNotaryRequest) ProtoMessage() {}
+
+func (x *WarnNotaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarnNotaryRequest.ProtoReflect.Descriptor instead.
+func (*WarnNotaryRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *WarnNotaryRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type WarnNotaryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarnNotaryResponse) Reset() {
+	*x = WarnNotaryResponse{}
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarnNotaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarnNotaryResponse) ProtoMessage() {}
+
+func (x *WarnNotaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarnNotaryResponse.ProtoReflect.Descriptor instead.
+func (*WarnNotaryResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
 type FindNotaryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -525,7 +786,7 @@ type FindNotaryRequest struct {
 
 func (x *FindNotaryRequest) Reset() {
 	*x = FindNotaryRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +798,7 @@ func (x *FindNotaryRequest) String() string {
 func (*FindNotaryRequest) ProtoMessage() {}
 
 func (x *FindNotaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[10]
+	mi := &file_tally_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +811,7 @@ func (x *FindNotaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNotaryRequest.ProtoReflect.Descriptor instead.
 func (*FindNotaryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type FindNotaryResponse struct {
@@ -563,7 +824,7 @@ type FindNotaryResponse struct {
 
 func (x *FindNotaryResponse) Reset() {
 	*x = FindNotaryResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +836,7 @@ func (x *FindNotaryResponse) String() string {
 func (*FindNotaryResponse) ProtoMessage() {}
 
 func (x *FindNotaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[11]
+	mi := &file_tally_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +849,7 @@ func (x *FindNotaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindNotaryResponse.ProtoReflect.Descriptor instead.
 func (*FindNotaryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FindNotaryResponse) GetAppointment() []byte {
@@ -610,7 +871,7 @@ type TestifyRequest struct {
 
 func (x *TestifyRequest) Reset() {
 	*x = TestifyRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +883,7 @@ func (x *TestifyRequest) String() string {
 func (*TestifyRequest) ProtoMessage() {}
 
 func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[12]
+	mi := &file_tally_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +896,7 @@ func (x *TestifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyRequest.ProtoReflect.Descriptor instead.
 func (*TestifyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TestifyRequest) GetKnownEpoch() uint64 {
@@ -670,7 +931,7 @@ type TestifyResponse struct {
 
 func (x *TestifyResponse) Reset() {
 	*x = TestifyResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +943,7 @@ func (x *TestifyResponse) String() string {
 func (*TestifyResponse) ProtoMessage() {}
 
 func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[13]
+	mi := &file_tally_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +956,7 @@ func (x *TestifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestifyResponse.ProtoReflect.Descriptor instead.
 func (*TestifyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TestifyResponse) GetCertificate() []byte {
@@ -742,7 +1003,7 @@ type DeposeRequest struct {
 
 func (x *DeposeRequest) Reset() {
 	*x = DeposeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1015,7 @@ func (x *DeposeRequest) String() string {
 func (*DeposeRequest) ProtoMessage() {}
 
 func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[14]
+	mi := &file_tally_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1028,7 @@ func (x *DeposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeRequest.ProtoReflect.Descriptor instead.
 func (*DeposeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeposeRequest) GetTestimony() *TestifyResponse {
@@ -787,7 +1048,7 @@ type DeposeResponse struct {
 
 func (x *DeposeResponse) Reset() {
 	*x = DeposeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1060,7 @@ func (x *DeposeResponse) String() string {
 func (*DeposeResponse) ProtoMessage() {}
 
 func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[15]
+	mi := &file_tally_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1073,7 @@ func (x *DeposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeposeResponse.ProtoReflect.Descriptor instead.
 func (*DeposeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeposeResponse) GetKnownEpoch() uint64 {
@@ -830,7 +1091,7 @@ type ListCallersRequest struct {
 
 func (x *ListCallersRequest) Reset() {
 	*x = ListCallersRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +1103,7 @@ func (x *ListCallersRequest) String() string {
 func (*ListCallersRequest) ProtoMessage() {}
 
 func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[16]
+	mi := &file_tally_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +1116,7 @@ func (x *ListCallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersRequest.ProtoReflect.Descriptor instead.
 func (*ListCallersRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ListCallersResponse struct {
@@ -871,7 +1132,7 @@ type ListCallersResponse struct {
 
 func (x *ListCallersResponse) Reset() {
 	*x = ListCallersResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1144,7 @@ func (x *ListCallersResponse) String() string {
 func (*ListCallersResponse) ProtoMessage() {}
 
 func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[17]
+	mi := &file_tally_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1157,7 @@ func (x *ListCallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCallersResponse.ProtoReflect.Descriptor instead.
 func (*ListCallersResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListCallersResponse) GetCallers() []*Caller {
@@ -938,7 +1199,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1211,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[18]
+	mi := &file_tally_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1224,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Caller) GetName() string {
@@ -1019,7 +1280,7 @@ type ExamineRequest struct {
 
 func (x *ExamineRequest) Reset() {
 	*x = ExamineRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[19]
+	mi := &file_tally_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1292,7 @@ func (x *ExamineRequest) String() string {
 func (*ExamineRequest) ProtoMessage() {}
 
 func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[19]
+	mi := &file_tally_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1305,7 @@ func (x *ExamineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineRequest.ProtoReflect.Descriptor instead.
 func (*ExamineRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExamineRequest) GetCertificates() [][]byte {
@@ -1088,7 +1349,7 @@ type ExamineResponse struct {
 
 func (x *ExamineResponse) Reset() {
 	*x = ExamineResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[20]
+	mi := &file_tally_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1361,7 @@ func (x *ExamineResponse) String() string {
 func (*ExamineResponse) ProtoMessage() {}
 
 func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[20]
+	mi := &file_tally_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1374,7 @@ func (x *ExamineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExamineResponse.ProtoReflect.Descriptor instead.
 func (*ExamineResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExamineResponse) GetEpoch() uint64 {
@@ -1213,7 +1474,7 @@ type ResumeRequest struct {
 
 func (x *ResumeRequest) Reset() {
 	*x = ResumeRequest{}
-	mi := &file_tally_v1_admin_proto_msgTypes[21]
+	mi := &file_tally_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1486,7 @@ func (x *ResumeRequest) String() string {
 func (*ResumeRequest) ProtoMessage() {}
 
 func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[21]
+	mi := &file_tally_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1499,7 @@ func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
 func (*ResumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ResumeRequest) GetPermit() uint64 {
@@ -1270,7 +1531,7 @@ type ResumeResponse struct {
 
 func (x *ResumeResponse) Reset() {
 	*x = ResumeResponse{}
-	mi := &file_tally_v1_admin_proto_msgTypes[22]
+	mi := &file_tally_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1543,7 @@ func (x *ResumeResponse) String() string {
 func (*ResumeResponse) ProtoMessage() {}
 
 func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_admin_proto_msgTypes[22]
+	mi := &file_tally_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1556,7 @@ func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
 func (*ResumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_tally_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 var File_tally_v1_admin_proto protoreflect.FileDescriptor
@@ -1323,7 +1584,19 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"for_permit\x18\x02 \x01(\bR\tforPermit\"\x17\n" +
-	"\x15AppointNotaryResponse\"\x13\n" +
+	"\x15AppointNotaryResponse\"6\n" +
+	"\x13AnswerNotaryRequest\x12\x1f\n" +
+	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
+	"knownEpoch\"`\n" +
+	"\x14AnswerNotaryResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
+	"\thandovers\x18\x02 \x03(\fR\thandovers\x12\x14\n" +
+	"\x05doubt\x18\x03 \x01(\tR\x05doubt\"\x15\n" +
+	"\x13ExcuseNotaryRequest\"\x16\n" +
+	"\x14ExcuseNotaryResponse\")\n" +
+	"\x11WarnNotaryRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x14\n" +
+	"\x12WarnNotaryResponse\"\x13\n" +
 	"\x11FindNotaryRequest\"6\n" +
 	"\x12FindNotaryResponse\x12 \n" +
 	"\vappointment\x18\x01 \x01(\fR\vappointment\"K\n" +
@@ -1383,7 +1656,7 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\aFinding\x12\x17\n" +
 	"\x13FINDING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11FINDING_ACCOUNTED\x10\x01\x12\x13\n" +
-	"\x0fFINDING_DIFFERS\x10\x022\x83\x06\n" +
+	"\x0fFINDING_DIFFERS\x10\x022\xef\a\n" +
 	"\fAdminService\x12I\n" +
 	"\tGetStatus\x12\x1a.tally.v1.GetStatusRequest\x1a\x1b.tally.v1.GetStatusResponse\"\x03\x90\x02\x01\x125\n" +
 	"\x04Swap\x12\x15.tally.v1.SwapRequest\x1a\x16.tally.v1.SwapResponse\x12J\n" +
@@ -1391,7 +1664,11 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x04Move\x12\x15.tally.v1.MoveRequest\x1a\x16.tally.v1.MoveResponse\x12P\n" +
 	"\rAppointNotary\x12\x1e.tally.v1.AppointNotaryRequest\x1a\x1f.tally.v1.AppointNotaryResponse\x12L\n" +
 	"\n" +
-	"FindNotary\x12\x1b.tally.v1.FindNotaryRequest\x1a\x1c.tally.v1.FindNotaryResponse\"\x03\x90\x02\x01\x12C\n" +
+	"FindNotary\x12\x1b.tally.v1.FindNotaryRequest\x1a\x1c.tally.v1.FindNotaryResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\fAnswerNotary\x12\x1d.tally.v1.AnswerNotaryRequest\x1a\x1e.tally.v1.AnswerNotaryResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\fExcuseNotary\x12\x1d.tally.v1.ExcuseNotaryRequest\x1a\x1e.tally.v1.ExcuseNotaryResponse\x12G\n" +
+	"\n" +
+	"WarnNotary\x12\x1b.tally.v1.WarnNotaryRequest\x1a\x1c.tally.v1.WarnNotaryResponse\x12C\n" +
 	"\aTestify\x12\x18.tally.v1.TestifyRequest\x1a\x19.tally.v1.TestifyResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\x06Depose\x12\x17.tally.v1.DeposeRequest\x1a\x18.tally.v1.DeposeResponse\x12O\n" +
 	"\vListCallers\x12\x1c.tally.v1.ListCallersRequest\x1a\x1d.tally.v1.ListCallersResponse\"\x03\x90\x02\x01\x12>\n" +
@@ -1411,7 +1688,7 @@ func file_tally_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tally_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tally_v1_admin_proto_goTypes = []any{
 	(Finding)(0),                  // 0: tally.v1.Finding
 	(*GetStatusRequest)(nil),      // 1: tally.v1.GetStatusRequest
@@ -1424,53 +1701,65 @@ var file_tally_v1_admin_proto_goTypes = []any{
 	(*MoveResponse)(nil),          // 8: tally.v1.MoveResponse
 	(*AppointNotaryRequest)(nil),  // 9: tally.v1.AppointNotaryRequest
 	(*AppointNotaryResponse)(nil), // 10: tally.v1.AppointNotaryResponse
-	(*FindNotaryRequest)(nil),     // 11: tally.v1.FindNotaryRequest
-	(*FindNotaryResponse)(nil),    // 12: tally.v1.FindNotaryResponse
-	(*TestifyRequest)(nil),        // 13: tally.v1.TestifyRequest
-	(*TestifyResponse)(nil),       // 14: tally.v1.TestifyResponse
-	(*DeposeRequest)(nil),         // 15: tally.v1.DeposeRequest
-	(*DeposeResponse)(nil),        // 16: tally.v1.DeposeResponse
-	(*ListCallersRequest)(nil),    // 17: tally.v1.ListCallersRequest
-	(*ListCallersResponse)(nil),   // 18: tally.v1.ListCallersResponse
-	(*Caller)(nil),                // 19: tally.v1.Caller
-	(*ExamineRequest)(nil),        // 20: tally.v1.ExamineRequest
-	(*ExamineResponse)(nil),       // 21: tally.v1.ExamineResponse
-	(*ResumeRequest)(nil),         // 22: tally.v1.ResumeRequest
-	(*ResumeResponse)(nil),        // 23: tally.v1.ResumeResponse
-	(*NodeStatus)(nil),            // 24: tally.v1.NodeStatus
+	(*AnswerNotaryRequest)(nil),   // 11: tally.v1.AnswerNotaryRequest
+	(*AnswerNotaryResponse)(nil),  // 12: tally.v1.AnswerNotaryResponse
+	(*ExcuseNotaryRequest)(nil),   // 13: tally.v1.ExcuseNotaryRequest
+	(*ExcuseNotaryResponse)(nil),  // 14: tally.v1.ExcuseNotaryResponse
+	(*WarnNotaryRequest)(nil),     // 15: tally.v1.WarnNotaryRequest
+	(*WarnNotaryResponse)(nil),    // 16: tally.v1.WarnNotaryResponse
+	(*FindNotaryRequest)(nil),     // 17: tally.v1.FindNotaryRequest
+	(*FindNotaryResponse)(nil),    // 18: tally.v1.FindNotaryResponse
+	(*TestifyRequest)(nil),        // 19: tally.v1.TestifyRequest
+	(*TestifyResponse)(nil),       // 20: tally.v1.TestifyResponse
+	(*DeposeRequest)(nil),         // 21: tally.v1.DeposeRequest
+	(*DeposeResponse)(nil),        // 22: tally.v1.DeposeResponse
+	(*ListCallersRequest)(nil),    // 23: tally.v1.ListCallersRequest
+	(*ListCallersResponse)(nil),   // 24: tally.v1.ListCallersResponse
+	(*Caller)(nil),                // 25: tally.v1.Caller
+	(*ExamineRequest)(nil),        // 26: tally.v1.ExamineRequest
+	(*ExamineResponse)(nil),       // 27: tally.v1.ExamineResponse
+	(*ResumeRequest)(nil),         // 28: tally.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 29: tally.v1.ResumeResponse
+	(*NodeStatus)(nil),            // 30: tally.v1.NodeStatus
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
-	24, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
+	30, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
-	14, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
-	19, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
-	14, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
-	14, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
+	20, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
+	25, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
+	20, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
+	20, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
 	0,  // 6: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
 	1,  // 7: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
 	3,  // 8: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
 	4,  // 9: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
 	7,  // 10: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
 	9,  // 11: tally.v1.AdminService.AppointNotary:input_type -> tally.v1.AppointNotaryRequest
-	11, // 12: tally.v1.AdminService.FindNotary:input_type -> tally.v1.FindNotaryRequest
-	13, // 13: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	15, // 14: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
-	17, // 15: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
-	20, // 16: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	22, // 17: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 18: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	6,  // 19: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5,  // 20: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
-	8,  // 21: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	10, // 22: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
-	12, // 23: tally.v1.AdminService.FindNotary:output_type -> tally.v1.FindNotaryResponse
-	14, // 24: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	16, // 25: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
-	18, // 26: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
-	21, // 27: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	23, // 28: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	18, // [18:29] is the sub-list for method output_type
-	7,  // [7:18] is the sub-list for method input_type
+	17, // 12: tally.v1.AdminService.FindNotary:input_type -> tally.v1.FindNotaryRequest
+	11, // 13: tally.v1.AdminService.AnswerNotary:input_type -> tally.v1.AnswerNotaryRequest
+	13, // 14: tally.v1.AdminService.ExcuseNotary:input_type -> tally.v1.ExcuseNotaryRequest
+	15, // 15: tally.v1.AdminService.WarnNotary:input_type -> tally.v1.WarnNotaryRequest
+	19, // 16: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	21, // 17: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
+	23, // 18: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
+	26, // 19: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	28, // 20: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 21: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 22: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 23: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 24: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 25: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
+	18, // 26: tally.v1.AdminService.FindNotary:output_type -> tally.v1.FindNotaryResponse
+	12, // 27: tally.v1.AdminService.AnswerNotary:output_type -> tally.v1.AnswerNotaryResponse
+	14, // 28: tally.v1.AdminService.ExcuseNotary:output_type -> tally.v1.ExcuseNotaryResponse
+	16, // 29: tally.v1.AdminService.WarnNotary:output_type -> tally.v1.WarnNotaryResponse
+	20, // 30: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	22, // 31: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
+	24, // 32: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
+	27, // 33: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	29, // 34: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	21, // [21:35] is the sub-list for method output_type
+	7,  // [7:21] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -1482,14 +1771,14 @@ func file_tally_v1_admin_proto_init() {
 		return
 	}
 	file_tally_v1_status_proto_init()
-	file_tally_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_tally_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_admin_proto_rawDesc), len(file_tally_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,7 +24,7 @@ const (
 // NotaryStatus describes a process with the notary role.
 type NotaryStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The voters that are connected to it.
+	// The voters that are connected to it, and of which it keeps a record.
 	Voters []string `protobuf:"bytes,1,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Counts since the start: requests answered, and syncs of its records.
 	Requests uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
@@ -34,7 +34,11 @@ type NotaryStatus struct {
 	// Names this life of its data. A reset changes it.
 	Id []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The newest certificate in its records, or empty.
-	Certificate   []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The newest rules that its build knows. A build from before rules 6 says 0.
+	NewestRules uint64 `protobuf:"varint,7,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
+	// Why it would record no vote under rules 6, after a reboot or a minute without its voter. Empty means that it would.
+	Awaits        string `protobuf:"bytes,8,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +115,20 @@ func (x *NotaryStatus) GetCertificate() []byte {
 	return nil
 }
 
+func (x *NotaryStatus) GetNewestRules() uint64 {
+	if x != nil {
+		return x.NewestRules
+	}
+	return 0
+}
+
+func (x *NotaryStatus) GetAwaits() string {
+	if x != nil {
+		return x.Awaits
+	}
+	return ""
+}
+
 // NotaryLink is a voter's connection to its notary.
 type NotaryLink struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -135,7 +153,11 @@ type NotaryLink struct {
 	// Whether the voter's continuity mark proves its disk for its listed key, whatever has become of that key's notary.
 	Marked bool `protobuf:"varint,11,opt,name=marked,proto3" json:"marked,omitempty"`
 	// Whether the notary vouches for the voter, and either the voter is proven or the notary has run ever since it was.
-	Assured       bool `protobuf:"varint,13,opt,name=assured,proto3" json:"assured,omitempty"`
+	Assured bool `protobuf:"varint,13,opt,name=assured,proto3" json:"assured,omitempty"`
+	// The problem is only that the notary has been away, and has not heard from both other seats since.
+	Away bool `protobuf:"varint,14,opt,name=away,proto3" json:"away,omitempty"`
+	// For how long the voter has had no exchange with the notary.
+	SilentSeconds float64 `protobuf:"fixed64,15,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,18 +276,34 @@ func (x *NotaryLink) GetAssured() bool {
 	return false
 }
 
+func (x *NotaryLink) GetAway() bool {
+	if x != nil {
+		return x.Away
+	}
+	return false
+}
+
+func (x *NotaryLink) GetSilentSeconds() float64 {
+	if x != nil {
+		return x.SilentSeconds
+	}
+	return 0
+}
+
 var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"\xad\x01\n" +
+	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"\xe8\x01\n" +
 	"\fNotaryStatus\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x14\n" +
 	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\x12!\n" +
 	"\fsync_seconds\x18\x04 \x01(\x01R\vsyncSeconds\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"\xe7\x02\n" +
+	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12!\n" +
+	"\fnewest_rules\x18\a \x01(\x04R\vnewestRules\x12\x16\n" +
+	"\x06awaits\x18\b \x01(\tR\x06awaits\"\xa2\x03\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -280,7 +318,9 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\fnext_address\x18\n" +
 	" \x01(\tR\vnextAddress\x12\x16\n" +
 	"\x06marked\x18\v \x01(\bR\x06marked\x12\x18\n" +
-	"\aassured\x18\r \x01(\bR\aassuredJ\x04\b\f\x10\rB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\aassured\x18\r \x01(\bR\aassured\x12\x12\n" +
+	"\x04away\x18\x0e \x01(\bR\x04away\x12%\n" +
+	"\x0esilent_seconds\x18\x0f \x01(\x01R\rsilentSecondsJ\x04\b\f\x10\rB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_notary_proto_rawDescOnce sync.Once

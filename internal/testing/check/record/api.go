@@ -265,6 +265,7 @@ type Status struct {
 		Key        []byte `json:"key"`
 		Notary     struct {
 			Assured bool   `json:"assured"`
+			Away    bool   `json:"away"`
 			Vouches bool   `json:"vouches"`
 			Problem string `json:"problem"`
 		} `json:"notary"`

@@ -167,24 +167,25 @@ func (s step) replaceNotary(old *node) bool {
 		s.switchOff(old)
 	}
 	if next, issued := s.issueNotary(old.place); issued {
-		remedy := func(refusal error) { s.resumeWithNotary(refusal, old, next) }
+		remedy := func(refusal error) { s.leaveOut(refusal, old) }
 		_ = s.insistWith(s.ctx, remedy, "notary", "replace", old.seat(), "--with", next.Address) // it fails only once the schedule has
 	}
 	s.switchOff(old)
 	return true
 }
 
-// resumeWithNotary is that runbook's step for a voter that was rebooted, and whose notary restarted, while another's notary is gone for good.
+// leaveOut is that runbook's step for a seat whose notary is gone for good, while another's was rebooted, or restarted as its voter was.
 // Any other refusal must end by itself. The word is true, since the caller holds back every other loss.
-func (s step) resumeWithNotary(refusal error, old *node, next record.Target) {
+func (s step) leaveOut(refusal error, old *node) {
 	if !old.gone.Load() || !says(refusal, "both other voters must be voting") {
 		return
 	}
 	s.word.Lock()
 	defer s.word.Unlock()
 	others := slices.DeleteFunc(s.ofRole(false), func(n *node) bool { return n.place == old.place })
-	if !s.stopped.Load() && s.countWaiting(s.ctx, others) > 0 && s.secondInDoubt(s.ctx, old.place) {
-		s.resume(s.ctx, "--notary", old.seat()+"="+next.Address)
+	inDoubt := s.countWaiting(s.ctx, others) > 0 && s.secondInDoubt(s.ctx, old.place)
+	if !s.stopped.Load() && (inDoubt || s.notaryAwaits(s.ctx, "seat "+old.seat())) {
+		s.resume(s.ctx, "--without", old.seat())
 	}
 }
 

@@ -22,6 +22,7 @@ func (n *node) shake() {
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
 // After any other fault, and with notaries after any that leaves all three and their notaries running with their data, the voters must recover alone.
+// It also ends a rebooted notary's wait for a seat that the schedule keeps away, or has left with neither a mark nor a record.
 // The word is true, since faults keep two disks current,
 // and a disaster holds the word back.
 func (r *Rig) attend(ctx context.Context) {
@@ -37,12 +38,25 @@ func (r *Rig) attend(ctx context.Context) {
 func (r *Rig) lookIn(ctx context.Context) {
 	waiting := r.countWaiting(ctx, r.ofRole(false))
 	switch absent := r.absent.Load(); {
-	case absent != nil && waiting > 0:
+	case absent != nil && (waiting > 0 || r.notaryAwaits(ctx, "seat "+absent.seat())):
 		r.resume(ctx, "--without", absent.seat())
+	case r.bereft.Load() != nil && r.notaryAwaits(ctx, "neither a notary nor a mark"):
+		r.resume(ctx)
 	case waiting < 2 || r.unattended.Load() && !r.amidLoss(ctx):
 	default:
 		r.resume(ctx)
 	}
+}
+
+// notaryAwaits reports that a notary which the schedule has rebooted records no vote, for a reason that has these words (R18).
+func (r *Rig) notaryAwaits(ctx context.Context, words string) bool {
+	return slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+		if n == r.absent.Load() {
+			return false
+		}
+		status, err := r.status(ctx, n)
+		return err == nil && status.Voter.Notary.Away && strings.Contains(status.Voter.Notary.Problem, words)
+	})
 }
 
 // bereave notes that a fault destroys a node's data, and returns what ends that. For a voter or a notary, the caller holds loss.

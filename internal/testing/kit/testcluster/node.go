@@ -40,11 +40,11 @@ func (n *Node) commandLine() []string {
 	if n.userDir != "" {
 		return []string{"branch", "--connection", n.userDir, "--data", n.DataDir, "--listen", n.Address}
 	}
-	args := []string{n.role.String(), "--config", n.Dir}
+	args := []string{n.role.String(), "--config", n.Dir, "--mark-dir", n.MarkDir}
 	if n.role == pki.Notary {
 		return args
 	}
-	return slices.Concat(args, []string{"--mark-dir", n.MarkDir}, n.cluster.args)
+	return slices.Concat(args, n.cluster.args)
 }
 
 // Start starts the node with any extra flags, and does not wait for it. A voter also starts its notary, if that has never run.

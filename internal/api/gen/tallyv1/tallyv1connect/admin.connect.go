@@ -36,6 +36,12 @@ const (
 	AdminServiceAppointNotaryProcedure = "/tally.v1.AdminService/AppointNotary"
 	// AdminServiceFindNotaryProcedure is the procedure name of the AdminService's FindNotary RPC.
 	AdminServiceFindNotaryProcedure = "/tally.v1.AdminService/FindNotary"
+	// AdminServiceAnswerNotaryProcedure is the procedure name of the AdminService's AnswerNotary RPC.
+	AdminServiceAnswerNotaryProcedure = "/tally.v1.AdminService/AnswerNotary"
+	// AdminServiceExcuseNotaryProcedure is the procedure name of the AdminService's ExcuseNotary RPC.
+	AdminServiceExcuseNotaryProcedure = "/tally.v1.AdminService/ExcuseNotary"
+	// AdminServiceWarnNotaryProcedure is the procedure name of the AdminService's WarnNotary RPC.
+	AdminServiceWarnNotaryProcedure = "/tally.v1.AdminService/WarnNotary"
 	// AdminServiceTestifyProcedure is the procedure name of the AdminService's Testify RPC.
 	AdminServiceTestifyProcedure = "/tally.v1.AdminService/Testify"
 	// AdminServiceDeposeProcedure is the procedure name of the AdminService's Depose RPC.
@@ -91,6 +97,28 @@ var (
 			Schema:           tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("FindNotary"),
 			Procedure:        AdminServiceFindNotaryProcedure,
 			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	adminServiceAnswerNotarySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType:       connect.StreamTypeUnary,
+			Schema:           tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("AnswerNotary"),
+			Procedure:        AdminServiceAnswerNotaryProcedure,
+			IdempotencyLevel: connect.IdempotencyNoSideEffects,
+		}
+	})
+	adminServiceExcuseNotarySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("ExcuseNotary"),
+			Procedure:  AdminServiceExcuseNotaryProcedure,
+		}
+	})
+	adminServiceWarnNotarySpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_admin_proto.Services().ByName("AdminService").Methods().ByName("WarnNotary"),
+			Procedure:  AdminServiceWarnNotaryProcedure,
 		}
 	})
 	adminServiceTestifySpec = sync.OnceValue(func() connect.Spec {
@@ -150,6 +178,14 @@ type AdminServiceClient interface {
 	// FindNotary gives a voter the appointment of its notary, as this node's log has it. It takes the role voter.
 	// A voter asks while its notary is silent, since one that has lost data may know only an earlier notary.
 	FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error)
+	// AnswerNotary tells a notary that has been away which epoch this voter and its own notary know. It takes the role notary.
+	AnswerNotary(context.Context, *tallyv1.AnswerNotaryRequest) (*tallyv1.AnswerNotaryResponse, error)
+	// ExcuseNotary gives a notary that has been away the caller's word that it was not replaced. A false word can fork the log.
+	// It takes the role admin, and a notary serves it. Use tally resume, which first asks the witnesses.
+	ExcuseNotary(context.Context, *tallyv1.ExcuseNotaryRequest) (*tallyv1.ExcuseNotaryResponse, error)
+	// WarnNotary has a notary remember that other notaries are about to be replaced by a permit, so that those find it out if they return.
+	// It takes the role admin, and a notary serves it. Use tally resume.
+	WarnNotary(context.Context, *tallyv1.WarnNotaryRequest) (*tallyv1.WarnNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -189,6 +225,14 @@ type AdminServiceHandler interface {
 	// FindNotary gives a voter the appointment of its notary, as this node's log has it. It takes the role voter.
 	// A voter asks while its notary is silent, since one that has lost data may know only an earlier notary.
 	FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error)
+	// AnswerNotary tells a notary that has been away which epoch this voter and its own notary know. It takes the role notary.
+	AnswerNotary(context.Context, *tallyv1.AnswerNotaryRequest) (*tallyv1.AnswerNotaryResponse, error)
+	// ExcuseNotary gives a notary that has been away the caller's word that it was not replaced. A false word can fork the log.
+	// It takes the role admin, and a notary serves it. Use tally resume, which first asks the witnesses.
+	ExcuseNotary(context.Context, *tallyv1.ExcuseNotaryRequest) (*tallyv1.ExcuseNotaryResponse, error)
+	// WarnNotary has a notary remember that other notaries are about to be replaced by a permit, so that those find it out if they return.
+	// It takes the role admin, and a notary serves it. Use tally resume.
+	WarnNotary(context.Context, *tallyv1.WarnNotaryRequest) (*tallyv1.WarnNotaryResponse, error)
 	// Testify shows this node's newest certificate, even while it refuses reads. It takes the role admin, reader,
 	// monitor, voter or learner. It is all that a retired voter may ask, and proves to it that it is retired.
 	Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error)
@@ -214,6 +258,9 @@ func RegisterAdminServiceHandler(server *connect.Server, svc AdminServiceHandler
 		connect.Method{Spec: adminServiceMoveSpec(), Handler: adapter.move},
 		connect.Method{Spec: adminServiceAppointNotarySpec(), Handler: adapter.appointNotary},
 		connect.Method{Spec: adminServiceFindNotarySpec(), Handler: adapter.findNotary},
+		connect.Method{Spec: adminServiceAnswerNotarySpec(), Handler: adapter.answerNotary},
+		connect.Method{Spec: adminServiceExcuseNotarySpec(), Handler: adapter.excuseNotary},
+		connect.Method{Spec: adminServiceWarnNotarySpec(), Handler: adapter.warnNotary},
 		connect.Method{Spec: adminServiceTestifySpec(), Handler: adapter.testify},
 		connect.Method{Spec: adminServiceDeposeSpec(), Handler: adapter.depose},
 		connect.Method{Spec: adminServiceListCallersSpec(), Handler: adapter.listCallers},
@@ -247,6 +294,18 @@ func (UnimplementedAdminServiceHandler) AppointNotary(context.Context, *tallyv1.
 
 func (UnimplementedAdminServiceHandler) FindNotary(context.Context, *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.FindNotary is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) AnswerNotary(context.Context, *tallyv1.AnswerNotaryRequest) (*tallyv1.AnswerNotaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.AnswerNotary is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) ExcuseNotary(context.Context, *tallyv1.ExcuseNotaryRequest) (*tallyv1.ExcuseNotaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.ExcuseNotary is not implemented")
+}
+
+func (UnimplementedAdminServiceHandler) WarnNotary(context.Context, *tallyv1.WarnNotaryRequest) (*tallyv1.WarnNotaryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.AdminService.WarnNotary is not implemented")
 }
 
 func (UnimplementedAdminServiceHandler) Testify(context.Context, *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
@@ -316,6 +375,30 @@ func (c *adminServiceClient) AppointNotary(ctx context.Context, req *tallyv1.App
 func (c *adminServiceClient) FindNotary(ctx context.Context, req *tallyv1.FindNotaryRequest) (*tallyv1.FindNotaryResponse, error) {
 	var res tallyv1.FindNotaryResponse
 	if err := c.client.CallUnary(ctx, adminServiceFindNotarySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) AnswerNotary(ctx context.Context, req *tallyv1.AnswerNotaryRequest) (*tallyv1.AnswerNotaryResponse, error) {
+	var res tallyv1.AnswerNotaryResponse
+	if err := c.client.CallUnary(ctx, adminServiceAnswerNotarySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) ExcuseNotary(ctx context.Context, req *tallyv1.ExcuseNotaryRequest) (*tallyv1.ExcuseNotaryResponse, error) {
+	var res tallyv1.ExcuseNotaryResponse
+	if err := c.client.CallUnary(ctx, adminServiceExcuseNotarySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *adminServiceClient) WarnNotary(ctx context.Context, req *tallyv1.WarnNotaryRequest) (*tallyv1.WarnNotaryResponse, error) {
+	var res tallyv1.WarnNotaryResponse
+	if err := c.client.CallUnary(ctx, adminServiceWarnNotarySpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -429,6 +512,42 @@ func (h adminServiceHandler) findNotary(ctx context.Context, _ connect.Spec, str
 		return err
 	}
 	res, err := h.svc.FindNotary(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) answerNotary(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.AnswerNotaryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.AnswerNotary(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) excuseNotary(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ExcuseNotaryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ExcuseNotary(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h adminServiceHandler) warnNotary(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.WarnNotaryRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.WarnNotary(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,211 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect/v2"
+
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/base/jsonfile"
+	"tally/internal/base/wait"
+	"tally/internal/net/enrol"
+	"tally/internal/net/pki"
+	"tally/internal/notary"
+	"tally/internal/notary/lease"
+	"tally/internal/notary/remote"
+	"tally/internal/storage/mark"
+	"tally/verify"
+)
+
+// A notary that has been away may have been replaced by a permit, and its voter may have gone back to before that. Neither would know.
+// Such a permit keeps the notary of another seat, and warns it first. So the one that was away asks both other seats (R18).
+
+// rollCall is a notary's side of that.
+type rollCall struct {
+	*node
+	server      *remote.Server
+	memberships *enrol.Memberships
+	warning     sync.Mutex // held to write that file
+}
+
+// openMarks lets the lease outlast a restart of the process. Without a mark, each restart costs a roll call.
+func (r *rollCall) openMarks() []*mark.Mark {
+	m, err := mark.Open(r.Settings.MarkDir, fmt.Sprintf("%.16s-%s.lease", r.Genesis.ID(), r.name))
+	if err != nil {
+		r.Logger.Warn("this notary has no mark, so after each restart it waits for both other seats", "cause", err)
+		return nil
+	}
+	r.server.Lease.KeepIn(m, r.server.Registry.Glance(r.Genesis.ID()).Notary)
+	return []*mark.Mark{m}
+}
+
+// run calls the roll whenever the notary is away and its voter is there, until ctx ends.
+func (r *rollCall) run(ctx context.Context) {
+	const shortest, longest, patience = 20 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second
+	web := r.transport.HTTPClient()
+	defer web.CloseIdleConnections()
+	for pause := shortest; wait.Sleep(ctx, pause); {
+		heard, recent := r.server.Lease.Heard(lease.Now())
+		if !r.server.Lease.Away(lease.Now()) || !recent {
+			pause = shortest
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		err := r.askSeats(asking, web)
+		cancel()
+		if err != nil {
+			r.server.Await(err)
+			pause = min(2*pause, longest)
+			continue
+		}
+		r.server.Confirm(heard)
+		web.CloseIdleConnections()
+		r.Logger.Info("both other seats have answered this notary", "epoch", r.memberships.History().Membership().Epoch)
+	}
+}
+
+// askSeats fails unless both other seats know of no later epoch than this notary, which then shows its voter the newest that it has learned.
+// It asks that voter too, but only for handovers.
+func (r *rollCall) askSeats(ctx context.Context, web *http.Client) error {
+	known, own := r.memberships.History(), r.server.Voters()
+	var failures [verify.Seats]error
+	var asking sync.WaitGroup
+	for i, seat := range known.Membership().Seats {
+		asking.Go(func() {
+			if err := r.askSeat(ctx, web, seat, known); err != nil && !slices.Contains(own, seat.Identity) {
+				failures[i] = fmt.Errorf("seat %s: %w", seat.Name, err)
+			}
+		})
+	}
+	asking.Wait()
+	return cmp.Or(failures[:]...)
+}
+
+func (r *rollCall) askSeat(ctx context.Context, web *http.Client, seat verify.Seat, known *verify.History) error {
+	epoch := uint64(known.Membership().Epoch)
+	answer, err := adminAt(votersOnly{Client: web, only: seat.Identity}, seat.Address).AnswerNotary(ctx, &tallyv1.AnswerNotaryRequest{KnownEpoch: epoch})
+	if err != nil {
+		return fmt.Errorf("no answer from %s: %w", seat.Address, err)
+	}
+	if len(answer.GetHandovers()) > 0 {
+		return cmp.Or(r.learn(known, answer.GetHandovers()), errors.New("it has a later membership, whose seats are asked next"))
+	}
+	if doubt := answer.GetDoubt(); doubt != "" {
+		return fmt.Errorf("%.300s", doubt)
+	}
+	if answer.GetEpoch() > epoch {
+		return fmt.Errorf("its notary knows that epoch %d is over, or that tally resume has begun to replace notaries in it", epoch)
+	}
+	return nil
+}
+
+func (r *rollCall) learn(history *verify.History, handovers [][]byte) error {
+	for _, encoded := range handovers {
+		handover, err := verify.ParseHandover(encoded)
+		if err == nil {
+			history, err = history.Advance(handover)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	r.Keeper.Follow(history.Membership())
+	r.Keeper.Proved(history)
+	return nil
+}
+
+// warned is the last epoch in which tally resume has begun to replace other notaries.
+type warned struct {
+	Cluster verify.ClusterID `json:"cluster"`
+	Epoch   verify.Epoch     `json:"epoch"`
+}
+
+func (r *rollCall) warningPath() string { return filepath.Join(r.Settings.Data, "warned.json") }
+
+// newest is [remote.Server.Newest].
+func (r *rollCall) newest() (verify.Epoch, error) {
+	epoch := max(r.memberships.History().Membership().Epoch, r.server.Registry.Glance(r.Genesis.ID()).Certified.Epoch)
+	var last warned
+	if err := jsonfile.Read(r.warningPath(), &last); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	if last.Cluster == r.Genesis.ID() {
+		epoch = max(epoch, last.Epoch+1)
+	}
+	return epoch, nil
+}
+
+// Warn is durable before any new notary is appointed. A certificate would not do, since this seat may fail before it sees the one that ends the epoch.
+func (r *rollCall) Warn(ctx context.Context, request *tallyv1.WarnNotaryRequest) error {
+	r.warning.Lock()
+	defer r.warning.Unlock()
+	epoch := verify.Epoch(request.GetEpoch())
+	if newest, err := r.newest(); err == nil && newest > epoch {
+		return nil
+	}
+	r.Logger.Warn("told that other notaries are being replaced by a permit", "by", pki.IdentityFrom(ctx).Name, "epoch", epoch)
+	if err := jsonfile.Write(r.warningPath(), warned{r.Genesis.ID(), epoch}, 0o644); err != nil {
+		return connect.NewError(connect.CodeUnavailable, err.Error())
+	}
+	return nil
+}
+
+// Excuse takes an operator's word in place of a roll call.
+func (r *rollCall) Excuse(ctx context.Context) error {
+	heard, recent := r.server.Lease.Heard(lease.Now())
+	if !recent {
+		return connect.NewError(connect.CodeUnavailable, "this notary has not heard from its voter")
+	}
+	r.Logger.Warn("took an operator's word that this notary was not replaced", "by", pki.IdentityFrom(ctx).Name)
+	r.server.Confirm(heard)
+	return nil
+}
+
+// AnswerNotary is a voter's side. This voter may have gone back too, so it first asks its own notary.
+func (c voterControl) AnswerNotary(ctx context.Context, request *tallyv1.AnswerNotaryRequest) *tallyv1.AnswerNotaryResponse {
+	answer := &tallyv1.AnswerNotaryResponse{}
+	epoch, doubt := c.notary.askEpoch(ctx)
+	if doubt != nil {
+		answer.Doubt = doubt.Error()
+	}
+	history := c.replica.Trust().History()
+	answer.Epoch = uint64(max(epoch, history.Membership().Epoch))
+	for _, handover := range history.Handovers() {
+		if uint64(handover.Membership.Epoch) > request.GetKnownEpoch() {
+			answer.Handovers = append(answer.Handovers, handover.Append(nil))
+		}
+	}
+	mendText(answer.ProtoReflect())
+	return answer
+}
+
+// askEpoch returns the newest that the voter's notary knows of. It fails if the voter and that notary may both have forgotten one.
+func (l *notaryLink) askEpoch(ctx context.Context) (epoch verify.Epoch, err error) {
+	var remembers bool
+	if n := l.notaries.Load(); n != nil {
+		record := l.node.voter.Record()
+		if record == (notary.Binding{}) {
+			return 0, errors.New("it has no record at its own notary yet")
+		}
+		// The caller's hanging up must not end the connection that this voter's votes wait for.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		defer cancel()
+		if epoch, err = n.inUse().AskEpoch(ctx, record); err != nil {
+			return 0, fmt.Errorf("its own notary does not answer it: %w", err)
+		}
+		remembers = n.Introduction().Reach.KeyID != [4]byte{}
+	}
+	if own := l.node.voter.Status().Notary; !remembers && !own.Vouched && !own.Marked {
+		return epoch, errors.New("neither a notary nor a mark vouches for it")
+	}
+	return epoch, nil
+}

@@ -1,0 +1,185 @@
+package operator_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/operator"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/testcluster"
+)
+
+func replaceTwo(c *testcluster.Cluster) []string {
+	return resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)
+}
+
+// mustSaveNothingAt needs a user from before the fault, since a later one would refuse an old epoch's receipt.
+func mustSaveNothingAt(t *testing.T, c *testcluster.Cluster, unaware client.Config, first client.Receipt) {
+	t.Helper()
+	user, err := client.New(unaware)
+	testkit.Must(t, err)
+	defer user.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if second, err := user.Submit(ctx, client.Command{ID: client.NewID(), Opaque: true}); err == nil {
+		t.Fatalf("after a receipt for entry %d, they give one for entry %d", first.Index, second.Index)
+	}
+}
+
+func TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]struct{ silence, wake func(*testcluster.Node) }{
+		"killed": {(*testcluster.Node).Kill, start},
+		"paused": {(*testcluster.Node).Pause, (*testcluster.Node).Resume},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{})
+			old, two := c.Notaries[:2], c.Voters[:2]
+			each(old, fault.silence)
+			each(two, (*testcluster.Node).Stop)
+			goBack, unaware := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory()}, c.ClientConfig("admin", two...)
+			each(two, start)
+			c.MustRun(replaceTwo(c)...)
+			c.MustRun("status", "--wait")
+			first := mustSave(t, c, "pay Alice")
+			each(slices.Concat(c.Voters, c.Notaries[2:3]), (*testcluster.Node).Kill)
+			for _, back := range goBack {
+				back()
+			}
+			each(old, fault.wake)
+			each(two, start)
+			mustSaveNothingAt(t, c, unaware, first)
+			each(two, func(n *testcluster.Node) { awaitNotaryProblem(c, n, "seat c: no answer") })
+
+			c.Voters[2].Start() // It may have gone back too, for all that it knows without its notary.
+			each(two, func(n *testcluster.Node) {
+				awaitAnyOf(c, n, "its own notary does not answer", "no part in epoch", "unproven")
+			})
+		})
+	}
+}
+
+// awaitAnyOf waits until a voter's notary or one of its alarms says one of some texts.
+func awaitAnyOf(c *testcluster.Cluster, n *testcluster.Node, texts ...string) {
+	c.Await(func() error {
+		said := n.Status().String()
+		if !slices.ContainsFunc(texts, func(text string) bool { return strings.Contains(said, text) }) {
+			return operator.ErrUnreachable
+		}
+		return nil
+	})
+}
+
+// The third seat is left as if it had failed just before it saw the certificate that ends the epoch.
+func TestTheKeptNotaryTellsOfAResumeWhoseEndItNeverSaw(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	old, two, third, kept := c.Notaries[:2], c.Voters[:2], c.Voters[2], c.Notaries[2]
+	each(old, (*testcluster.Node).Kill)
+	each(append(c.Voters[:3:3], kept), (*testcluster.Node).Stop)
+	goBack := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory(), third.CopyWithMemory(), testcluster.RawCopy(t, kept.DataDir)}
+	unaware := c.ClientConfig("admin", two...)
+	each(append(c.Voters[:3:3], kept), start)
+	c.MustRun(replaceTwo(c)...)
+	first := mustSave(t, c, "pay Alice")
+	each(append(c.Voters[:3:3], kept), (*testcluster.Node).Kill)
+	path := filepath.Join(kept.DataDir, "warned.json")
+	warning, err := os.ReadFile(path)
+	testkit.Must(t, err)
+	for _, back := range goBack {
+		back()
+	}
+	testkit.Must(t, os.WriteFile(path, warning, 0o600))
+	each(votersAndNotaries(c), start)
+	mustSaveNothingAt(t, c, unaware, first)
+	each(two, func(n *testcluster.Node) { awaitNotaryProblem(c, n, "has begun to replace notaries") })
+}
+
+func TestANotaryWhoseProcessRestartsAsksNobody(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	c.Voters[2].Kill()
+	mustSave(t, c, "pay Alice")
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	each(c.Notaries[:2], start)
+	mustSave(t, c, "pay Bob")
+}
+
+// That is the rule's cost, since it looks just like the return of a notary that was replaced.
+func TestANotaryThatIsRebootedWaitsForBothOtherSeats(t *testing.T) {
+	t.Parallel()
+	voter, notary := func(c *testcluster.Cluster) *testcluster.Node { return c.Voters[2] }, func(c *testcluster.Cluster) *testcluster.Node { return c.Notaries[2] }
+	comeBack := func(_ *testcluster.Cluster, absent *testcluster.Node) { absent.Start() }
+	leaveOut := func(c *testcluster.Cluster, _ *testcluster.Node) {
+		word := resume("--without", "c", "--no-witnesses")
+		c.MustRun(append(word, "--dry-run")...)
+		c.AwaitAlarm("", "notary_away")
+		c.MustRun(word...)
+	}
+	for name, test := range map[string]struct {
+		absent func(*testcluster.Cluster) *testcluster.Node
+		mend   func(*testcluster.Cluster, *testcluster.Node)
+	}{
+		"until the voter is back":                 {voter, comeBack},
+		"until that one's notary is back":         {notary, comeBack},
+		"until a resume leaves the voter out":     {voter, leaveOut},
+		"until a resume leaves that notary's out": {notary, leaveOut},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startNotarized(t, testcluster.Options{})
+			test.absent(c).Kill()
+			receipt := mustSave(t, c, "pay Alice")
+			cutPower(t, c.Notaries[:1])
+			c.AwaitAlarm("", "notary_away")
+			awaitNotaryProblem(c, c.Voters[0], "seat c")
+			mustBeStopped(t, c)
+			test.mend(c, test.absent(c))
+			mustSave(t, c, "pay Bob")
+			each(c.Voters[:2], func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+		})
+	}
+}
+
+func TestANotaryAsksNobodyUntilTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	c := testcluster.New(t, testcluster.Options{Notaries: true, FifthRules: true})
+	each(votersAndNotaries(c), start)
+	c.Resume() // The notaries' first records are of another genesis.
+	c.MustRun("status", "--wait")
+	c.Voters[2].Kill()
+	cutPower(t, c.Notaries[:1])
+	mustSave(t, c, "pay Alice")
+	c.MustFail(1, []string{"upgrade", "finish"}, "it must first hear from both other seats")
+	c.Voters[2].Start()
+	c.Await(func() error {
+		if status := c.Notaries[0].Status().GetNotary(); status.GetAwaits() != "" {
+			return operator.ErrUnreachable
+		}
+		return nil
+	})
+}
+
+func TestAResumeKeepsOneNotary(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Notaries[:3], (*testcluster.Node).Kill)
+	each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
+	two := replaceTwo(c)
+	c.MustFail(exitVetoed, append(slices.Clone(two), "--without", "c"), "must keep its notary")
+	c.MustFail(exitVetoed, append(slices.Clone(two), "--notary", "c="+spareNotary(c, "c-notary-2").Address), "must keep its notary", "tally notary reset")
+
+	kept := c.Notaries[2]
+	kept.Wipe()
+	c.MustRun("notary", "reset", "--config", kept.Dir)
+	kept.Start()
+	c.MustRun(two...)
+	c.MustRun("status", "--wait")
+}
