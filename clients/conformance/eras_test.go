@@ -84,7 +84,7 @@ func TestACursorMayLieInWhatAFoundingHasRecertified(t *testing.T) {
 func TestFollowingAnAccountFromBeforeTheSwitch(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{Unswitched: true})
-		b.MustRun("upgrade", "finish", "--no-notaries")
+		b.MustRun("upgrade", "finish")
 		truth := b.postings(b.book("bob", ledger.Transfer{From: bobs, To: alices, Amount: 1}), alices)
 		alice := d.connect(b.UserDir("alice"))
 		first := alice.firstFrom("")
@@ -106,7 +106,7 @@ func TestAClusterWhoseUpgradeIsNotFinished(t *testing.T) {
 		if got := d.must(alice.balance(alices)).Account; got.Balance != funds-25 || got.Last != paid.Index {
 			t.Errorf("the account is %+v", got)
 		}
-		b.MustRun("upgrade", "finish", "--no-notaries")
+		b.MustRun("upgrade", "finish")
 		follower.wantPostings("across the upgrade", b.postings(d.must(alice.pay(rent("late"))).Index, alices))
 	})
 }

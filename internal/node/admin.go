@@ -26,6 +26,9 @@ func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (u
 	if err := c.api.Vouch(ctx); err != nil {
 		return 0, err
 	}
+	if err := c.checkMayLeaveLoopback(swap.Address, swap.Outgoing); err != nil {
+		return 0, refusal(ctx, err)
+	}
 	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", swap.Seat, "to", swap.Identity)
 	index, err := c.voter.Swap(ctx, swap)
 	return index, refusal(ctx, err)
@@ -72,6 +75,9 @@ func (c voterControl) Move(ctx context.Context) error {
 		if err := config.CheckNotary(n.appointed.Status().Address, c.Settings.Address); err != nil {
 			return refusal(ctx, fmt.Errorf("first give this voter another notary with tally notary replace: %w", err))
 		}
+	}
+	if err := c.checkMayLeaveLoopback(c.Settings.Address, ""); err != nil {
+		return refusal(ctx, err)
 	}
 	c.Logger.Info("asked to list this voter's address", "by", pki.IdentityFrom(ctx).Name, "address", c.Settings.Address)
 	return refusal(ctx, c.voter.Move())

@@ -44,8 +44,23 @@ func (r *rollCall) openMarks() []*mark.Mark {
 		r.Logger.Warn("this notary has no mark, so after each restart it waits for both other seats", "cause", err)
 		return nil
 	}
-	r.server.Lease.KeepIn(m, r.server.Registry.Glance(r.Genesis.ID()).Notary)
+	r.server.Lease.KeepIn(m, r.server.Registry.Glance(r.Genesis.ID()).Notary, lease.Now())
 	return []*mark.Mark{m}
+}
+
+// opened spares a new notary the roll call. One that has recorded nothing yet vouches for no copy.
+func (r *rollCall) opened() {
+	if r.server.Registry.Glance(r.Genesis.ID()).Certified == (verify.Certificate{}) && !r.Keeper.HasInherited() {
+		r.server.Lease.Confirm(lease.Now())
+	}
+}
+
+// confirm ends a time away. In a successor this notary may be all that knows of a revocation, so the voters hear of that before its voter votes.
+func (r *rollCall) confirm(ctx context.Context, heard lease.Moment) {
+	if r.Keeper.HasInherited() {
+		r.Keeper.Remind(ctx)
+	}
+	r.server.Confirm(heard)
 }
 
 // run calls the roll whenever the notary is away and its voter is there, until ctx ends.
@@ -67,7 +82,7 @@ func (r *rollCall) run(ctx context.Context) {
 			pause = min(2*pause, longest)
 			continue
 		}
-		r.server.Confirm(heard)
+		r.confirm(ctx, heard)
 		web.CloseIdleConnections()
 		r.Logger.Info("both other seats have answered this notary", "epoch", r.memberships.History().Membership().Epoch)
 	}
@@ -166,7 +181,7 @@ func (r *rollCall) Excuse(ctx context.Context) error {
 		return connect.NewError(connect.CodeUnavailable, "this notary has not heard from its voter")
 	}
 	r.Logger.Warn("took an operator's word that this notary was not replaced", "by", pki.IdentityFrom(ctx).Name)
-	r.server.Confirm(heard)
+	r.confirm(ctx, heard)
 	return nil
 }
 

@@ -65,6 +65,9 @@ func (n *node) open(ctx context.Context) (err error) {
 		}); err != nil {
 			return err
 		}
+		if err := n.checkStaysOnLoopback(); err != nil {
+			return err
+		}
 		serving.Voter = n.voter
 	}
 	seeds := s.Peers

@@ -70,6 +70,9 @@ func (s stateService) Upgrade(ctx context.Context, request *tallyv1.UpgradeReque
 	if version := s.replica.MachineVersion(); request.GetRules() != verify.Rules || request.GetMachineVersion() != version {
 		return nil, connect.Errorf(connect.CodeFailedPrecondition, "this voter's build has rules %d and state machine version %d", verify.Rules, version)
 	}
+	if err := s.checkNotariesForUpgrade(); err != nil {
+		return nil, refusal(ctx, err)
+	}
 	s.Logger.Info("asked to finish an upgrade", "by", pki.IdentityFrom(ctx).Name, "rules", request.GetRules(), "machine_version", request.GetMachineVersion())
 	index, err := s.amend(ctx, s.replica.Upgrade)
 	return &tallyv1.UpgradeResponse{Index: index}, err

@@ -119,6 +119,9 @@ func (k *Keeper) HasReminder() bool {
 	return !k.keptReminder().isEmpty() || pki.UnloggedFile(k.Credentials) != nil
 }
 
+// HasInherited reports whether some of those are from a cluster that this one succeeds.
+func (k *Keeper) HasInherited() bool { return k.keptReminder().Inherited != nil }
+
 // Remind shows every voter the revocations that their log may lack, until one says that it has logged them.
 func (k *Keeper) Remind(ctx context.Context) {
 	r := k.keptReminder()

@@ -26,9 +26,8 @@ type Moment struct{ Boot, Wall time.Duration }
 // Now reads the clocks.
 func Now() Moment { return Moment{sinceBoot(), time.Duration(time.Now().UnixNano())} }
 
-// covers is false too if the boot's clock has gone back, which means that it is another clock.
 func (m Moment) covers(now Moment) bool {
-	return m != Moment{} && m.Boot <= now.Boot && max(now.Boot-m.Boot, now.Wall-m.Wall) <= Length
+	return m != Moment{} && max(now.Boot-m.Boot, now.Wall-m.Wall) <= Length
 }
 
 // Mark outlives a process, and no boot.
@@ -47,14 +46,14 @@ type Lease struct {
 }
 
 // KeepIn takes over what the last process of the same notary has left in a mark, and keeps the lease there.
-func (l *Lease) KeepIn(mark Mark, id notary.ID) {
+func (l *Lease) KeepIn(mark Mark, id notary.ID, now Moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var holder notary.ID
 	in := wire.NewReader(mark.Read())
 	in.Fill(holder[:])
 	left := Moment{time.Duration(in.U64()), time.Duration(in.U64())}
-	if in.Done() != nil || holder != id {
+	if in.Done() != nil || holder != id || left.Boot > now.Boot { // A container may have a boot clock of its own.
 		left = Moment{}
 	}
 	l.mark, l.notary = mark, id

@@ -34,9 +34,8 @@ func TestAnswersRenewALeaseAndBridgeNoGap(t *testing.T) {
 func TestEitherClockEndsALease(t *testing.T) {
 	t.Parallel()
 	for name, now := range map[string]Moment{
-		"the boot's":          {at(61).Boot, at(0).Wall},
-		"the wall's":          {at(0).Boot, at(61).Wall},
-		"one of another boot": {at(-1).Boot, at(1).Wall},
+		"the boot's": {at(61).Boot, at(0).Wall},
+		"the wall's": {at(0).Boot, at(61).Wall},
 	} {
 		var l Lease
 		if l.Confirm(at(0)); !l.Away(now) {
@@ -59,7 +58,7 @@ func TestOnlyTheSameNotaryTakesALeaseOver(t *testing.T) {
 	mark := &memory{}
 	start := func(id notary.ID) (l *Lease) {
 		l = &Lease{}
-		l.KeepIn(mark, id)
+		l.KeepIn(mark, id, at(1))
 		return l
 	}
 	start(notary.ID{1}).Confirm(at(0))
@@ -68,5 +67,8 @@ func TestOnlyTheSameNotaryTakesALeaseOver(t *testing.T) {
 	}
 	if !start(notary.ID{2}).Away(at(1)) || !start(notary.ID{1}).Away(at(1)) {
 		t.Error("the lease has outlasted a start on another folder")
+	}
+	if start(notary.ID{1}).Confirm(at(2)); !start(notary.ID{1}).Away(at(3)) {
+		t.Error("a lease from another clock was taken over")
 	}
 }

@@ -3,20 +3,17 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/base/hostport"
 	"tally/internal/ops/site"
 )
 
 func (a *app) initCommand() *cobra.Command {
 	var plan site.Plan
-	var voters, learners []string
+	var voters, learners, notaries []string
 	var rate int
-	var notaries notaryFlags
 	command := &cobra.Command{
 		Use:   "init DIR --voter NAME=HOST:PORT (three times)",
 		Short: "Make a new cluster's genesis file and credentials",
@@ -24,7 +21,8 @@ func (a *app) initCommand() *cobra.Command {
 Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it issues credentials.
 
 Give each voter a notary: a small process on another host in its region, which remembers how far that voter has voted.
-Then no restored disk or snapshot can fork the log, and it goes on by itself after a power cut.`,
+Then no restored disk or snapshot can fork the log, and it goes on by itself after a power cut.
+Only a cluster whose voters are all on loopback addresses may go without.`,
 		Example: `  tally init bank --voter a=fra.example:7400 --voter b=par.example:7400 --voter c=mil.example:7400 \
     --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400 \
     --learner branch-1=branch-1.example:7400 --client alice`,
@@ -39,15 +37,15 @@ Then no restored disk or snapshot can fork the log, and it goes on by itself aft
 			if plan.Learners, err = parseNodes("learner", learners); err != nil {
 				return err
 			}
-			if plan.Notaries, err = notaries.choose(slices.ContainsFunc(plan.Voters, isRemote)); err != nil {
+			if plan.Notaries, err = parseNotaries(notaries); err != nil {
 				return err
 			}
-			return a.initialize(args[0], plan)
+			return adviseNotaries(a.initialize(args[0], plan))
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&voters, "voter", nil, "a voter, as NAME=HOST:PORT; give three")
-	notaries.bind(command, "a voter's notary, as `VOTER=HOST:PORT`; give three")
+	flags.StringSliceVar(&notaries, "notary", nil, "a voter's notary, as `VOTER=HOST:PORT`; give three")
 	flags.StringSliceVar(&learners, "learner", nil, "a learner, as NAME=HOST:PORT; more can be added later")
 	flags.StringSliceVar(&plan.Clients, "client", nil, "the name of a client; more can be added later")
 	flags.StringVar(&plan.Issuer, "issuer", site.Admin, "the one client that may open issuing accounts; it cannot be changed")
@@ -76,7 +74,7 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 		return err
 	}
 	// Folders that can only run on this host cannot be deployed twice. Without marks or notaries the first start takes tally resume.
-	marked := !slices.ContainsFunc(plan.Voters, isRemote) && site.LeaveFirstMarks(dir, genesis) == nil
+	marked := !site.NeedNotaries(plan.Voters) && site.LeaveFirstMarks(dir, genesis) == nil
 	admin := site.UserDir(dir, site.Admin)
 	return a.print(map[string]any{"cluster": genesis.ID(), "dir": dir, "connection": admin}, func(w io.Writer) {
 		fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each node's folder to its host and start it there.\n", genesis.ID(), plain(dir))
@@ -96,5 +94,3 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 		fmt.Fprintln(w, "  tally status")
 	})
 }
-
-func isRemote(node site.Node) bool { return !hostport.IsLoopback(node.Address) }

@@ -105,25 +105,12 @@ If the log stands and this command refuses, as when two notaries are lost for go
 	return command
 }
 
-// notaryFlags is an operator's choice between notaries and none.
-type notaryFlags struct {
-	given []string
-	none  bool
-}
-
-func (f *notaryFlags) bind(command *cobra.Command, usage string) {
-	command.Flags().StringSliceVar(&f.given, "notary", nil, usage)
-	command.Flags().BoolVar(&f.none, "no-notaries", false, "do without notaries: a power cut then needs tally resume, and a voter restored with its memory can fork the log")
-	command.MarkFlagsMutuallyExclusive("notary", "no-notaries")
-}
-
-// choose returns the notaries that were given. Where a choice is demanded, giving neither flag is an error.
-func (f notaryFlags) choose(demanded bool) (site.Notaries, error) {
-	if demanded && len(f.given) == 0 && !f.none {
-		return nil, usageError("give each voter a notary on another host in its region, with --notary NAME=HOST:PORT, or add --no-notaries. " +
-			"Without notaries the log waits for tally resume after a power cut, and a voter that is restored with its memory can fork it")
+// adviseNotaries says how to give the notaries that a command has found lacking.
+func adviseNotaries(err error) error {
+	if errors.Is(err, config.ErrNeedNotaries) {
+		return usageError("%w; name each with --notary NAME=HOST:PORT", err)
 	}
-	return parseNotaries(f.given)
+	return err
 }
 
 func parseNotaries(values []string) (site.Notaries, error) {

@@ -33,7 +33,7 @@ upgrade in memory, and check that the new state comes back whole from its snapsh
 
 func (a *app) upgradeFinishCommand() *cobra.Command {
 	var leaveLearners, dryRun bool
-	var notaries notaryFlags
+	var notaries []string
 	var keys keyFlags
 	command := &cobra.Command{
 		Use:   "finish",
@@ -43,7 +43,7 @@ node that still runs the old build stops following the log.
 
 It first asks all three voters, their notaries and every learner for their builds. The exit code is 4 if one could not follow.
 
-A cluster that has no notaries needs --notary for each seat, or --no-notaries. Start the notaries first.
+A cluster that has no notaries needs --notary for each seat, unless all its voters are on loopback addresses. Start the notaries first.
 
 An upgrade to rules 5 also logs the first list of valid keys, which the root key in --dir signs. Read it with --dry-run.
 The exit code is 4 while a key that the folder has no record of is given to neither --keep nor --drop.`,
@@ -52,7 +52,7 @@ The exit code is 4 while a key that the folder has no record of is given to neit
   tally upgrade finish --dry-run`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(notaries.given) > 0 && !command.Flags().Changed("timeout") {
+			if len(notaries) > 0 && !command.Flags().Changed("timeout") {
 				a.timeout = time.Minute // each voter in turn takes a new key
 			}
 			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error {
@@ -68,7 +68,7 @@ The exit code is 4 while a key that the folder has no record of is given to neit
 	}
 	command.Flags().BoolVar(&leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "make every check, and change nothing")
-	notaries.bind(command, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
+	command.Flags().StringSliceVar(&notaries, "notary", nil, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
 	keys.bind(command)
 	return command
 }
@@ -95,7 +95,7 @@ type upgradeResult struct {
 	FirstList *firstList `json:"first_list,omitempty"`
 }
 
-func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags notaryFlags, keys keyFlags, leaveLearners, dryRun bool) error {
+func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, given []string, keys keyFlags, leaveLearners, dryRun bool) error {
 	const unchanged = "Nothing was changed."
 	plan, err := o.PlanUpgrade(ctx)
 	if err != nil {
@@ -105,9 +105,9 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags not
 	if !plan.Finished() && plan.Blocked(leaveLearners) {
 		return errors.Join(fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards), a.printUpgrade(result, unchanged, dryRun))
 	}
-	notaries, err := flags.choose(!plan.Finished() && plan.LacksNotaries())
+	notaries, err := parseNotaries(given)
 	if err == nil {
-		err = o.CheckNotaries(ctx, plan, notaries)
+		err = adviseNotaries(o.CheckNotaries(ctx, plan, notaries))
 	}
 	if err != nil {
 		return err
@@ -124,6 +124,11 @@ func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags not
 	case plan.Finished() && result.FirstList == nil:
 		verdict = "No voter has a newer build, so there is nothing to finish."
 	case !dryRun:
+		if plan.TakesNotariesFirst() {
+			if err := o.InstallNotaries(ctx, notaries); err != nil {
+				return fmt.Errorf("%w\nNot every voter has its notary yet, so the upgrade is not finished. It is safe to run this command again", err)
+			}
+		}
 		if verdict, err = result.carryOut(ctx, o); err != nil {
 			return err
 		}

@@ -70,7 +70,7 @@ func (c *Cluster) listNotaries(guide *tallyv1.NodeStatus, answers map[string]ans
 
 // checkNotaries raises what no voter can see by itself. Each raises an alarm of its own for a notary that does not answer.
 func (c *Cluster) checkNotaries() {
-	if len(c.Notaries) == 0 {
+	if len(c.Notaries) == 0 && (c.rules() < verify.SixthRules || !c.needsNotaries()) {
 		return
 	}
 	for _, notary := range c.Notaries {
@@ -82,7 +82,7 @@ func (c *Cluster) checkNotaries() {
 		remedy := fmt.Sprintf("Start a notary on another host in its region, then: tally notary replace %s --with ADDRESS", voter.Seat)
 		own := slices.IndexFunc(c.Notaries, func(n Node) bool { return n.NotaryOf == voter.Name })
 		if own < 0 {
-			c.raise(voter.Name, "notary_missing", "other voters have notaries and this one has none, so a power cut needs an operator, and a snapshot of it could fork the log", remedy)
+			c.raise(voter.Name, "notary_missing", "this voter has no notary, so a power cut needs an operator, and a snapshot of it could fork the log", remedy)
 		} else if first := c.notaryAt(c.Notaries[own].Address, c.Notaries[own].Name); first.NotaryOf != voter.Name {
 			c.raise(voter.Name, "notary_shared", fmt.Sprintf("its notary serves %s too, so the log stops if that one process does", first.NotaryOf), remedy)
 		} else if err := config.CheckNotary(c.Notaries[own].Address, voter.Address); err != nil {

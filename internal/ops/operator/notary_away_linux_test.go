@@ -157,7 +157,7 @@ func TestANotaryAsksNobodyUntilTheUpgradeIsFinished(t *testing.T) {
 	c.Voters[2].Kill()
 	cutPower(t, c.Notaries[:1])
 	mustSave(t, c, "pay Alice")
-	c.MustFail(1, []string{"upgrade", "finish"}, "it must first hear from both other seats")
+	c.MustFail(exitVetoed, []string{"upgrade", "finish"}, "it must first hear from both other seats")
 	c.Voters[2].Start()
 	c.Await(func() error {
 		if status := c.Notaries[0].Status().GetNotary(); status.GetAwaits() != "" {

@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/base/hostport"
 	"tally/internal/node/config"
+	"tally/verify"
 )
 
 // Notarized describes a voter that votes under a notary.
@@ -163,14 +163,20 @@ func (o *Operator) appoint(ctx context.Context, voter Node, request *tallyv1.App
 	return errAppointed
 }
 
-// LacksNotaries reports whether a voter that is not on a loopback address has no notary.
-func (u Upgrade) LacksNotaries() bool {
-	return slices.ContainsFunc(u.cluster.Voters, func(n Node) bool { return n.notary() == nil && !hostport.IsLoopback(n.Address) })
+// needsNotaries is [config.NeedNotaries] for the voters, and for any further addresses.
+func (c *Cluster) needsNotaries(more ...string) bool {
+	return config.NeedNotaries(more...) || slices.ContainsFunc(c.Voters, func(n Node) bool { return config.NeedNotaries(n.Address) })
 }
 
-// CheckNotaries refuses notaries, given by seat, unless there are none, or each runs and every voter would have one.
+// TakesNotariesFirst is false for a cluster whose rules in force have no notaries. It takes them straight after the upgrade.
+func (u Upgrade) TakesNotariesFirst() bool { return u.InForce.Rules >= verify.FourthRules }
+
+// CheckNotaries refuses notaries, given by seat, unless each runs and every voter would have one. A cluster on loopback may go without.
 func (o *Operator) CheckNotaries(ctx context.Context, u Upgrade, notaries map[string]string) error {
 	if len(notaries) == 0 {
+		if u.cluster.needsNotaries() && u.cluster.countVoters(func(n Node) bool { return n.Status != nil && n.notary() == nil }) > 0 {
+			return config.ErrNeedNotaries
+		}
 		return nil
 	}
 	for _, voter := range u.cluster.Voters {
@@ -210,7 +216,8 @@ func (o *Operator) InstallNotaries(ctx context.Context, notaries map[string]stri
 
 // notarizeCandidate fails, for now, until a candidate has a key under a notary, if the cluster has notaries.
 func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement, v swapView) error {
-	if v.done() || r.Notary == "" && len(v.cluster.Notaries) == 0 {
+	required := v.cluster.rules() >= verify.SixthRules && v.cluster.needsNotaries(r.Address)
+	if v.done() || r.Notary == "" && len(v.cluster.Notaries) == 0 && !required {
 		return nil
 	}
 	candidate := Node{Name: v.candidate.GetName(), Address: r.Address, Seat: r.Seat, Status: v.candidate}
@@ -222,6 +229,9 @@ func (o *Operator) notarizeCandidate(ctx context.Context, r Replacement, v swapV
 		}
 	}
 	const advice = "start a notary near the candidate, and name it with --notary"
+	if address == "" && required {
+		return finalError{fmt.Errorf("%w; %s", config.ErrNeedNotaries, advice)}
+	}
 	if address == "" {
 		return finalError{errors.New("the other voters have notaries, and the candidate has none; " + advice)}
 	}

@@ -102,6 +102,9 @@ func (p Plan) holders() ([]Holder, error) {
 	if len(p.Voters) != verify.Seats {
 		return nil, fmt.Errorf("a cluster has exactly %d voters, and %d were given", verify.Seats, len(p.Voters))
 	}
+	if len(p.Notaries) == 0 && NeedNotaries(p.Voters) {
+		return nil, config.ErrNeedNotaries
+	}
 	if err := p.Notaries.Check(p.Voters); err != nil {
 		return nil, err
 	}

@@ -43,6 +43,11 @@ func (n Notaries) Check(voters []Node) error {
 	return nil
 }
 
+// NeedNotaries is [config.NeedNotaries].
+func NeedNotaries(voters []Node) bool {
+	return slices.ContainsFunc(voters, func(node Node) bool { return config.NeedNotaries(node.Address) })
+}
+
 // Holders describes a new voter, and then its notary if it has one.
 func (n Notaries) Holders(node Node) []Holder {
 	address := n[node.Name]
@@ -53,13 +58,8 @@ func (n Notaries) Holders(node Node) []Holder {
 	return holders
 }
 
-// HasNotaries reports whether an operator's folder can be opened, and has issued a notary that is not revoked.
-func HasNotaries(dir string) bool {
-	s, err := Open(dir)
-	if err != nil {
-		return false
-	}
-	defer s.Close()
+// HasNotaries reports whether the folder has issued a notary that is not revoked.
+func (s *Site) HasNotaries() bool {
 	return slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return slices.Equal(issued.Roles, pki.Notary.Names()) })
 }
 

@@ -78,10 +78,22 @@ func (w *folder) used(name string) bool {
 	return ever || slices.ContainsFunc(w.request.Survivors, func(s Survivor) bool { return slices.Contains(s.Holders, name) })
 }
 
-func (w *folder) checkNames(source string, inherited []string) error {
-	if err := w.request.Notaries.Check(w.request.Voters); err != nil {
-		return err
+// checkNotaries lets only a cluster that has none found a successor without, on loopback or before its upgrade is finished.
+func (w *folder) checkNotaries(rules uint64) error {
+	switch r := w.request; {
+	case len(r.Notaries) > 0 && rules < verify.FourthRules:
+		return errors.New("the log is under rules that have no notaries; found the successor without --notary, and give them to tally upgrade finish")
+	case len(r.Notaries) > 0 || len(r.Voters) == 0 || rules < verify.FourthRules:
+		return r.Notaries.Check(r.Voters)
+	case w.HasNotaries():
+		return fmt.Errorf("%w and none has one; this folder has issued some", config.ErrNeedNotaries)
+	case rules >= verify.SixthRules && site.NeedNotaries(r.Voters):
+		return config.ErrNeedNotaries
 	}
+	return nil
+}
+
+func (w *folder) checkNames(source string, inherited []string) error {
 	for _, v := range w.request.Voters {
 		for _, holder := range w.request.Notaries.Holders(v) {
 			if (w.used(holder.Name) || slices.Contains(inherited, holder.Name)) && !slices.Contains(w.record.Voters, v) {

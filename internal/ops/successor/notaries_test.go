@@ -19,7 +19,7 @@ func TestAFinishedFoundingIsNotReportedForOtherNotaries(t *testing.T) {
 	t.Parallel()
 	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	found, notary := d.loseOneVoter()
-	d.mustFound(found, "--no-notaries")
+	d.mustFound(found)
 	d.MustFail(4, append(found, notary), "it was founded here")
 }
 
@@ -28,5 +28,5 @@ func TestASuccessorTakesNoNotariesThatItsRulesCannotUse(t *testing.T) {
 	d := newDrill(t, testcluster.Options{NoNotaries: true, ThirdRules: true})
 	found, notary := d.loseOneVoter()
 	d.MustFail(1, append(found, notary), "tally upgrade finish")
-	d.mustFound(found, "--no-notaries")
+	d.mustFound(found)
 }

@@ -36,7 +36,7 @@ at_the_end() { for receipt in receipt-*.json; do tally verify "$receipt"; done; 
 	for _, b := range blocksOf(t, "docs/runbooks.md") {
 		switch b.section {
 		case "three_hosts_from_nothing":
-			blocks = append(blocks, block{b.section, firstStart.Replace(notaries.ReplaceAllString(b.text, " --no-notaries"))})
+			blocks = append(blocks, block{b.section, firstStart.Replace(notaries.ReplaceAllString(b.text, ""))})
 		case "add_a_learner":
 			blocks = append(blocks, b)
 		case "resume_after_a_power_cut":

@@ -6,7 +6,7 @@ from banklib import *
 def scenario():
     use(rules=3)
     c = Bank(notaries=()).up()
-    c.upgrade("--no-notaries")
+    c.upgrade()
     must(c.alice("transfer", 100, 101, 5) if CONTROL else c.alice("bulk", csv("pay.csv", "from,to,amount", "100,101,5"), "--batch", "pay"))
     use(rules=3)
     history = c.by("bob", "history", 101)
