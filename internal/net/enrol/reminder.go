@@ -88,10 +88,17 @@ func (k *Keeper) KeepProofs(response Response) {
 	}
 	k.proofs.Lock()
 	defer k.proofs.Unlock()
-	if kept := k.keptProofs(); kept == nil || kept.Genesis.ID() == k.Genesis.ID() && kept.changed() < next.changed() {
-		_ = jsonfile.Write(k.keptPath(provedFile), next, 0o644) // The folder may be read-only.
+	switch kept := k.keptProofs(); {
+	case kept != nil && kept.Genesis.ID() != k.Genesis.ID():
+	case kept != nil && kept.changed() >= next.changed():
+		k.provedTo.Store(kept.changed())
+	case jsonfile.Write(k.keptPath(provedFile), next, 0o644) == nil: // The folder may be read-only.
+		k.provedTo.Store(next.changed())
 	}
 }
+
+// KeptRevocations is the index of the last change to the revocations that KeepProofs has found on the disk, or put there.
+func (k *Keeper) KeptRevocations() uint64 { return k.provedTo.Load() }
 
 func (k *Keeper) keptProofs() *ProvedRevocations {
 	kept := new(ProvedRevocations)

@@ -81,6 +81,20 @@ func (c *Credentials) Logged() Trust {
 func (c *Credentials) Keep() error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	if err := c.keepTrust(); err != nil {
+		return err
+	}
+	return errors.Join(c.updateCAFile(), c.writeRenewal())
+}
+
+// KeepRevocations is the part of Keep that a node can do though its credential's folder is read-only.
+func KeepRevocations(c *Credentials) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.keepTrust()
+}
+
+func (c *Credentials) keepTrust() error {
 	m, _ := c.fresh()
 	kept := keptForm{Trust: m.judge.Trust, Logged: m.logged}
 	kept.Digest = kept.digest()
@@ -97,7 +111,7 @@ func (c *Credentials) Keep() error {
 		}
 		c.keptDigest = kept.Digest
 	}
-	return errors.Join(c.updateCAFile(), c.writeRenewal())
+	return nil
 }
 
 func (c *Credentials) writeRenewal() error {

@@ -3,6 +3,7 @@ package enrolment
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
@@ -22,6 +23,9 @@ func (s *Service) ListHolders(ctx context.Context, m *tallyv1.ListHoldersRequest
 		if err := s.current(ctx); err != nil {
 			return err
 		}
+		if m.GetOnlyRevocations() {
+			return s.keepRevocations(response)
+		}
 		facts, logged := s.Replica.Facts(), s.credentials.Logged()
 		for row := range facts.Of(verify.FactHolder) {
 			holder, _ := enrol.ParseHolder(row)
@@ -31,6 +35,18 @@ func (s *Service) ListHolders(ctx context.Context, m *tallyv1.ListHoldersRequest
 		response.Generation, response.Issuing, response.Listing = uint32(logged.Generation()), err == nil, facts.Listing()
 		return nil
 	})
+}
+
+// keepRevocations does not rely on the log, whose last entries a voter may hold in memory alone if it has not signed them.
+func (s *Service) keepRevocations(response *tallyv1.ListHoldersResponse) error {
+	facts := s.Replica.Facts()
+	for row := range facts.Of(verify.FactTrust) {
+		if strings.HasPrefix(row.Key, enrol.RevokedPrefix) {
+			response.RevocationsIndex = max(response.RevocationsIndex, row.Index)
+		}
+	}
+	s.learn(facts)
+	return pki.KeepRevocations(s.credentials)
 }
 
 func describe(name string, holder enrol.Holder, revoked pki.Revocations, listing bool) *tallyv1.Holder {

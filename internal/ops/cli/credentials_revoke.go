@@ -17,7 +17,6 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
-	"tally/verify"
 )
 
 // settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
@@ -36,7 +35,10 @@ func (a *app) revokeCommand() *cobra.Command {
 		Short: "Revoke every certificate of a name, or one certificate",
 		Long: `Revoke through the log, which reaches every node within seconds. In the operator's folder, or with --dir, it also
 goes into ca.pem, which revokes on any node that it is copied to, even while the log is stopped.
-The command then fails all the same, since the holder is still served until that is done.`,
+The command then fails all the same, since the holder is still served until that is done.
+
+It succeeds only once all three seats have the revocation on a disk, the voter's or its notary's, so that a successor
+keeps it. Otherwise the exit code is 3, and it says whether the revocation is in force. It is safe to run it again.`,
 		Example: `  tally credentials revoke branch-7
   tally credentials revoke alice --dir bank`,
 		Args: cobra.ExactArgs(1),
@@ -50,8 +52,9 @@ The command then fails all the same, since the holder is still served until that
 				if err := revokeInLog(ctx, cluster, args[0]); err != nil {
 					return err
 				}
-				unsecured = secureRevocation(ctx, c, cluster, args[0], before)
-				wait.Sleep(command.Context(), settling) // Meanwhile the notaries fetch its proof too.
+				_ = keepRevocation(ctx, c, args[0], before) // The seats hold it even if these settings cannot.
+				wait.Sleep(command.Context(), settling)
+				unsecured = secureRevocation(command.Context(), a.timeout, cluster)
 				return nil
 			})
 			if err := cmp.Or(err, unsecured); err != nil {
@@ -71,25 +74,15 @@ func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial s
 	})
 }
 
-// secureRevocation waits until a logged revocation would outlive two voters: the admin's settings hold it, or the third does.
-func secureRevocation(ctx context.Context, c connection, cluster *operator.Operator, nameOrSerial string, before int64) error {
-	for {
-		unkept := keepRevocation(ctx, c, nameOrSerial, before)
-		if unkept == nil {
-			return nil
-		}
-		holding, _ := cluster.AskEveryVoter(ctx, func(voter operator.Registrar) error {
-			_, err := voter.ListHolders(ctx, new(tallyv1.ListHoldersRequest)) // It answers only once it has caught up.
-			return err
-		})
-		if holding == verify.Seats {
-			return nil
-		}
-		if !wait.Sleep(ctx, time.Second) {
-			return withExit(exitUnavailable, fmt.Errorf("the revocation is logged and in force, but a voter lacks it and so do these settings, so a successor could lose it; "+
-				"run this again, or with --dir: %w", unkept))
-		}
+// secureRevocation waits until a logged revocation would outlive any two seats. It has its own timeout, since the revocation may have used one up.
+func secureRevocation(ctx context.Context, timeout time.Duration, cluster *operator.Operator) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if err := cluster.AwaitRevocationsKept(ctx); err != nil {
+		return withExit(exitUnavailable, fmt.Errorf("the revocation is logged and in force, but a successor could lose it: %w\n"+
+			"Bring back that voter or its notary, or replace them, and run this again. If you must found a successor first, use these settings, and revoke again in it", err))
 	}
+	return nil
 }
 
 // keepRevocation has the admin's settings learn a revocation, so that a successor gets it even if the entry is lost.
@@ -149,18 +142,23 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 			return err
 		}
 	}
-	// Settings outside the folder have not got its CA file.
-	_ = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, _ *operator.Operator) error {
-		switch {
-		case untold != nil: // The voters that run bar the holder at once, and pass that on.
+	var unsecured error
+	_ = a.asFoldersAdmin(ctx, s, dir, func(asking context.Context, c connection, cluster *operator.Operator) error {
+		if untold != nil { // The voters that run bar the holder at once, and pass that on.
 			file, _ := os.ReadFile(filepath.Join(dir, pki.CAFile)) // It has just been written.
 			_, _ = c.Keeper.KeepUnlogged(file)                     // The folder has it, and the command fails anyway.
-			c.Keeper.Remind(ctx)
-		case c.Credentials.Trust().Revoked.TimeOf(target) == before:
-			return keepRevocation(ctx, c, target, before)
+			c.Keeper.Remind(asking)
+			return nil
 		}
+		if c.Credentials.Trust().Revoked.TimeOf(target) == before { // Settings outside the folder have not got its CA file.
+			_ = keepRevocation(asking, c, target, before) // The folder holds it even if they cannot.
+		}
+		unsecured = secureRevocation(ctx, a.timeout, cluster)
 		return nil
 	})
+	if unsecured != nil {
+		return unsecured
+	}
 	return a.reportRevoked(ctx, dir, target, append([]pki.Issued{}, revoked...), untold)
 }
 

@@ -530,9 +530,11 @@ func (x *MakeIssuerResponse) GetCertificate() []byte {
 type ListHoldersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks only for `unlisted`, which any voter or learner answers.
-	OnlyUnlisted  bool `protobuf:"varint,1,opt,name=only_unlisted,json=onlyUnlisted,proto3" json:"only_unlisted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnlyUnlisted bool `protobuf:"varint,1,opt,name=only_unlisted,json=onlyUnlisted,proto3" json:"only_unlisted,omitempty"`
+	// Asks only for `revocations_index`. The voter first puts all logged revocations on its disk.
+	OnlyRevocations bool `protobuf:"varint,2,opt,name=only_revocations,json=onlyRevocations,proto3" json:"only_revocations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListHoldersRequest) Reset() {
@@ -572,6 +574,13 @@ func (x *ListHoldersRequest) GetOnlyUnlisted() bool {
 	return false
 }
 
+func (x *ListHoldersRequest) GetOnlyRevocations() bool {
+	if x != nil {
+		return x.OnlyRevocations
+	}
+	return false
+}
+
 type ListHoldersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Holders []*Holder              `protobuf:"bytes,1,rep,name=holders,proto3" json:"holders,omitempty"`
@@ -582,9 +591,11 @@ type ListHoldersResponse struct {
 	// Whether the log lists every valid key.
 	Listing bool `protobuf:"varint,4,opt,name=listing,proto3" json:"listing,omitempty"`
 	// Until then, the certificates (DER) that have called this node since it started, and that the log does not list.
-	Unlisted      [][]byte `protobuf:"bytes,5,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unlisted [][]byte `protobuf:"bytes,5,rep,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// Where the log last changed its revocations. A build from before rules 6 says 0.
+	RevocationsIndex uint64 `protobuf:"varint,6,opt,name=revocations_index,json=revocationsIndex,proto3" json:"revocations_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListHoldersResponse) Reset() {
@@ -650,6 +661,13 @@ func (x *ListHoldersResponse) GetUnlisted() [][]byte {
 		return x.Unlisted
 	}
 	return nil
+}
+
+func (x *ListHoldersResponse) GetRevocationsIndex() uint64 {
+	if x != nil {
+		return x.RevocationsIndex
+	}
+	return 0
 }
 
 type Holder struct {
@@ -924,9 +942,10 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\"6\n" +
 	"\x12MakeIssuerResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"9\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"d\n" +
 	"\x12ListHoldersRequest\x12#\n" +
-	"\ronly_unlisted\x18\x01 \x01(\bR\fonlyUnlisted\"\xb1\x01\n" +
+	"\ronly_unlisted\x18\x01 \x01(\bR\fonlyUnlisted\x12)\n" +
+	"\x10only_revocations\x18\x02 \x01(\bR\x0fonlyRevocations\"\xde\x01\n" +
 	"\x13ListHoldersResponse\x12*\n" +
 	"\aholders\x18\x01 \x03(\v2\x10.tally.v1.HolderR\aholders\x12\x1e\n" +
 	"\n" +
@@ -934,7 +953,8 @@ const file_tally_v1_credentials_proto_rawDesc = "" +
 	"generation\x12\x18\n" +
 	"\aissuing\x18\x03 \x01(\bR\aissuing\x12\x18\n" +
 	"\alisting\x18\x04 \x01(\bR\alisting\x12\x1a\n" +
-	"\bunlisted\x18\x05 \x03(\fR\bunlisted\"\xa8\x02\n" +
+	"\bunlisted\x18\x05 \x03(\fR\bunlisted\x12+\n" +
+	"\x11revocations_index\x18\x06 \x01(\x04R\x10revocationsIndex\"\xa8\x02\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x18\n" +

@@ -38,9 +38,11 @@ type NotaryStatus struct {
 	// The newest rules that its build knows. A build from before rules 6 says 0.
 	NewestRules uint64 `protobuf:"varint,7,opt,name=newest_rules,json=newestRules,proto3" json:"newest_rules,omitempty"`
 	// Why it would record no vote under rules 6, after a reboot or a minute without its voter. Empty means that it would.
-	Awaits        string `protobuf:"bytes,8,opt,name=awaits,proto3" json:"awaits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaits string `protobuf:"bytes,8,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// Where the log last changed the revocations whose proof it has on its disk, for a successor.
+	RevocationsIndex uint64 `protobuf:"varint,9,opt,name=revocations_index,json=revocationsIndex,proto3" json:"revocations_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NotaryStatus) Reset() {
@@ -127,6 +129,13 @@ func (x *NotaryStatus) GetAwaits() string {
 		return x.Awaits
 	}
 	return ""
+}
+
+func (x *NotaryStatus) GetRevocationsIndex() uint64 {
+	if x != nil {
+		return x.RevocationsIndex
+	}
+	return 0
 }
 
 // NotaryLink is a voter's connection to its notary.
@@ -294,7 +303,7 @@ var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"\xe8\x01\n" +
+	"\x1ctally/v1/status_notary.proto\x12\btally.v1\"\x95\x02\n" +
 	"\fNotaryStatus\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\tR\x06voters\x12\x1a\n" +
 	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x14\n" +
@@ -303,7 +312,8 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\fR\x02id\x12 \n" +
 	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12!\n" +
 	"\fnewest_rules\x18\a \x01(\x04R\vnewestRules\x12\x16\n" +
-	"\x06awaits\x18\b \x01(\tR\x06awaits\"\xa2\x03\n" +
+	"\x06awaits\x18\b \x01(\tR\x06awaits\x12+\n" +
+	"\x11revocations_index\x18\t \x01(\x04R\x10revocationsIndex\"\xa2\x03\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
