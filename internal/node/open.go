@@ -94,8 +94,12 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := mark.CheckApart(s.MarkDir, s.Data); err != nil {
+		return err
+	}
 	options := store.Options{
-		FS: n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Boot: boot, Spare: true,
+		Vet: n.checkOwner,
+		FS:  n.FS, Dir: s.Data, Genesis: n.Genesis, Alarms: n.alarms, Boot: boot, Spare: true,
 		Fetch: peers.Fetch, FetchEnding: peers.FetchEnding, OpenArchive: n.openArchive, Retain: uint64(s.Retain), Thin: s.Thin, Voter: n.isVoter(),
 	}
 	if s.Archive != "" {
@@ -113,7 +117,22 @@ func (n *node) openStore(ctx context.Context, peers *feed.Fetcher) (err error) {
 			return fmt.Errorf("the archive that this node last used: %w; give it with --archive", err)
 		}
 	}
-	return mark.CheckApart(s.MarkDir, s.Data)
+	return mark.CheckApart(s.MarkDir, s.Data) // The data folder may not have been there before.
+}
+
+// checkOwner finds another voter's folder before any part has written to it.
+func (n *node) checkOwner(handovers []verify.Handover) error {
+	if !n.isVoter() {
+		return nil
+	}
+	keys, _ := voter.PublicKeys(n.FS, n.Settings.Data) // The voter deals with keys that cannot be read.
+	history, err := verify.NewHistory(n.Genesis, handovers...)
+	if err != nil { // They may be of a cluster that this one succeeds, whose memberships the genesis has.
+		if history, err = verify.NewHistory(n.Genesis); err != nil {
+			return err
+		}
+	}
+	return voter.CheckOwner(n.Settings.Data, n.name, keys, history)
 }
 
 // openOnceThereIsRoom waits out a full disk. A start needs room only to set a damaged log aside.

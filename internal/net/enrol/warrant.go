@@ -40,7 +40,13 @@ func UsedName(name string) error {
 		"choose another name, or add --same-holder if it is for the same user", name, ErrUsedName)
 }
 
-// PORT: nothing keeps a viewer from being issued before rules 6, though nodes of rules 5 cannot read that role.
+// CheckRoles refuses a role that the nodes of an earlier release cannot read, until the rules in force have it.
+func CheckRoles(id pki.Identity, rules uint64) error {
+	if id.Roles.Has(pki.Viewer) && rules < verify.SixthRules {
+		return fmt.Errorf("%s: a viewer needs rules 6, and no voter has said that those are in force; first run: tally upgrade finish", id.Name)
+	}
+	return nil
+}
 
 // CheckLabel refuses a name that the nodes of an earlier release cannot read, until the log lists its keys.
 func CheckLabel(name string, listing bool) error {

@@ -20,6 +20,8 @@ func TestARevocationIsNotDoneWhileOnlyTwoVotersHoldIt(t *testing.T) {
 	c.MustRun("credentials", "revoke", "fay", "--connection", revoker)
 	c.Voters[0].Stop()
 	c.AwaitFailure(exitUnavailable, []string{"credentials", "revoke", "eve", "--connection", revoker, "--timeout", "4s"}, "a successor could lose it")
+	c.AwaitFailure(exitUnavailable, []string{"credentials", "revoke", "eve", "--dir", c.bank, "--timeout", "4s"}, "a successor could lose it")
+	c.Voters[0].Start()
 	c.MustRun("credentials", "revoke", "eve")
 }
 

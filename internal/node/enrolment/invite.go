@@ -99,7 +99,7 @@ func (s *Service) checkInvitation(d *draft, id pki.Identity, m *tallyv1.InviteRe
 	trust := s.credentials.Trust()
 	before, taken := d.holder(id.Name)
 	used := trust.Revoked.NameWasRevoked(id.Name)
-	if err := enrol.CheckLabel(id.Name, d.facts.Listing()); err != nil {
+	if err := cmp.Or(enrol.CheckLabel(id.Name, d.facts.Listing()), enrol.CheckRoles(id, max(d.facts.Rules(), s.Keeper.Genesis.BirthRules()))); err != nil {
 		return false, connect.NewError(connect.CodeFailedPrecondition, err.Error())
 	}
 	var wanted string

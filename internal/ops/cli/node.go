@@ -71,8 +71,7 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 				return err
 			}
 		}
-		noteFolderOrWarn(a.logger(options.verbose), usual, settings.Data)
-		return a.runNode(command.Context(), role, settings, options)
+		return a.runNode(command.Context(), role, settings, usual, options)
 	}
 	return command
 }
@@ -121,11 +120,13 @@ func override(settings, given *pflag.FlagSet) (err error) {
 	return err
 }
 
-func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, options nodeOptions) error {
+// runNode notes in the usual data folder where the node runs, but only once its start is not refused.
+func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, usual string, options nodeOptions) error {
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
 		Logger: a.logger(options.verbose), OwnsProcess: true, OneClock: options.oneClock,
 	}
+	c.Accepted = func() { noteFolderOrWarn(c.Logger, usual, settings.Data) }
 	if err := options.lab.apply(&c); err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ type Operator struct {
 	enrolled []string // more learners, for a roll call
 	seats    *atomic.Pointer[tallyv1.Membership]
 	lead     *atomic.Int64           // see ClockLead
+	rules    *atomic.Uint64          // see Rules
 	served   *atomic.Pointer[string] // the voter that last did what it was asked
 }
 
@@ -57,7 +58,7 @@ func New(via *transport.Transport, genesis verify.Genesis, voters, learners []st
 	}
 	return &Operator{
 		genesis: genesis, http: via.HTTPClient(), voters: voters, learners: learners,
-		seats: new(atomic.Pointer[tallyv1.Membership]), lead: new(atomic.Int64), served: new(atomic.Pointer[string]),
+		seats: new(atomic.Pointer[tallyv1.Membership]), lead: new(atomic.Int64), rules: new(atomic.Uint64), served: new(atomic.Pointer[string]),
 	}
 }
 

@@ -63,7 +63,7 @@ func (s *Site) publishPart(ctx context.Context, cluster *operator.Operator, keys
 		response, err = voter.Publish(ctx, request)
 		return err
 	})
-	s.lead = cluster.ClockLead()
+	s.lead, s.rules = cluster.ClockLead(), cluster.Rules()
 	s.informed = err == nil || errors.Is(err, operator.ErrCannotLog)
 	if !s.informed {
 		return err

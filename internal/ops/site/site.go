@@ -36,6 +36,7 @@ type Site struct {
 	informed  bool              // the log has just said whom it has revoked
 	refused   []string          // see Refused
 	lead      time.Duration     // of this host's clock over the voters', if they were asked
+	rules     uint64            // in force, if the voters were asked
 	located   map[string]string // nodes' present addresses, by the log or the operator
 	alsoNamed []string          // see AlsoName
 	seated    []string          // the addresses that the log lists
@@ -136,14 +137,19 @@ func (s *Site) checkClock() error {
 }
 
 // Listing reports whether the cluster is known to list its keys. Every node then tells holders apart by their tenure.
-func (s *Site) Listing() bool {
+func (s *Site) Listing() bool { return s.authority.Listing() || s.birthRules() >= verify.FifthRules }
+
+func (s *Site) birthRules() uint64 {
 	genesis, _ := config.ReadGenesis(filepath.Join(s.dir, config.GenesisFile)) // Issuing reports a file that is missing.
-	return s.authority.Listing() || genesis.BirthRules() >= verify.FifthRules
+	return genesis.BirthRules()
 }
 
 // CheckIssue refuses a name that is in use, since it owns accounts and seats.
 func (s *Site) CheckIssue(h Holder) error {
 	if err := cmp.Or(h.check(), config.CheckAlsoNamed(h.Roles, h.AlsoNamed), s.checkClock(), enrol.CheckLabel(h.Name, s.Listing())); err != nil {
+		return err
+	}
+	if err := enrol.CheckRoles(h.Identity, max(s.rules, s.birthRules())); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return issued.Name == h.Name }) {
@@ -158,12 +164,19 @@ func (s *Site) CheckIssue(h Holder) error {
 	return nil
 }
 
-// ownerHasLeft reports whether the folder knows of a revoked credential of an owner, and of no valid one.
+// ownerHasLeft reports whether the folder knows of a revoked credential of an owner, and of no valid client's.
 func (s *Site) ownerHasLeft(owner string) bool {
-	actsForIt := func(issued pki.Issued) bool { return verify.Owner(issued.Name) == owner }
+	isOwners := func(issued pki.Issued) bool { return verify.Owner(issued.Name) == owner }
+	actsForIt := func(issued pki.Issued) bool {
+		return isOwners(issued) && slices.Contains(issued.Roles, pki.Client.String())
+	}
+	valid := s.authority.Latest()
+	isGone := func(issued pki.Issued) bool {
+		return isOwners(issued) && !slices.ContainsFunc(valid, func(v pki.Issued) bool { return v.Name == issued.Name })
+	}
 	trust, err := s.authority.Trust()
 	revoked := err != nil || trust.Revoked.NameWasRevoked(owner) && !trust.Revoked.OnlyUsed(owner)
-	return (revoked || slices.ContainsFunc(s.authority.Issued(), actsForIt)) && !slices.ContainsFunc(s.authority.Latest(), actsForIt)
+	return (revoked || slices.ContainsFunc(s.authority.Issued(), isGone)) && !slices.ContainsFunc(valid, actsForIt)
 }
 
 // Issue makes the folder of a new node or user, and returns its path.

@@ -4,31 +4,14 @@ package successor_test
 
 import (
 	"errors"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"tally/client"
-	"tally/internal/net/pki"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 	"tally/ledger"
 )
-
-func TestASuccessorKeepsARevocationThatOnlyTheLostVotersKnew(t *testing.T) {
-	d := newDrill(t, testcluster.Options{NoNotaries: true})
-	eve := d.issueEve()
-	d.Voters[0].Stop()
-	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
-	d.Voters[1].Kill()
-	d.Voters[2].Kill()
-	d.fence(d.Voters[0])
-	d.mustFound(d.found(d.planVoters("d", "e")...))
-	if !logtest.Must(pki.ReadCAFile(filepath.Join(d.Dir, pki.CAFile))).Revoked.Covers(eve) {
-		knownbugs.Show(t, "eve's credential is valid again")
-	}
-}
 
 func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
 	d, _, reused := reuseAHoldsIndex(t)

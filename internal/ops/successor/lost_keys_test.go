@@ -55,12 +55,11 @@ func TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged(t *testing.T
 	eve := d.issueEve()
 	d.Voters[0].Stop()
 	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
-	d.awaitLoggedRevocation(d.Notaries[0], eve)
 	d.foundOnTheFirstVoter()
-	d.awaitLoggedRevocation(d.Voters[0], eve)
 	if out := d.Run("submit", "she is back", "--connection", d.UserDir("eve"), "--timeout", "2s"); out.Code == 0 {
 		t.Error("eve saves a command")
 	}
+	d.awaitLoggedRevocation(d.Voters[0], eve)
 }
 
 func TestALostVotersNotaryGivesASuccessorARevocationThatItAloneKnows(t *testing.T) {
@@ -69,7 +68,7 @@ func TestALostVotersNotaryGivesASuccessorARevocationThatItAloneKnows(t *testing.
 	eve := d.issueEve()
 	d.Voters[0].Stop()
 	d.Notaries[0].Stop()
-	d.MustRun("credentials", "revoke", "eve", "--connection", d.copyAdmin())
+	d.revokeEveWithoutASeat(d.copyAdmin())
 	d.awaitLoggedRevocation(d.Notaries[1], eve)
 	for _, n := range slices.Concat(d.Voters[1:], d.Notaries[1:]) {
 		n.Kill()

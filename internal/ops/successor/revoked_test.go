@@ -32,6 +32,30 @@ func (d *drill) copyAdmin() string {
 	return folder
 }
 
+// revokeEveWithoutASeat leaves the revocation in force, and with the command's warning.
+func (d *drill) revokeEveWithoutASeat(settings string) {
+	d.t.Helper()
+	d.AwaitFailure(3, []string{"credentials", "revoke", "eve", "--connection", settings, "--timeout", "4s"}, "in force, but a successor could lose it", "seat a")
+}
+
+func TestARevocationThatOneSeatLacksIsNotCalledDoneAndThenOutlivesTheOthers(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	a, eve, settings := d.Voters[0], d.issueEve(), d.copyAdmin()
+	a.Stop()
+	d.revokeEveWithoutASeat(settings)
+	a.Start()
+	d.MustRun("credentials", "revoke", "eve", "--connection", settings)
+	for _, n := range d.Voters {
+		n.Kill()
+	}
+	d.fence(a)
+	d.mustFound(d.found(d.planVoters("d", "e")...))
+	if !logtest.Must(pki.ReadCAFile(filepath.Join(d.Dir, pki.CAFile))).Revoked.Covers(eve) {
+		t.Error("eve's credential is valid again")
+	}
+}
+
 func TestASuccessorKeepsARevocationWhoseEntryIsLost(t *testing.T) {
 	for _, knower := range []string{"a survivor", "the admin's settings", "the folder's admin"} {
 		t.Run(knower, func(t *testing.T) {
@@ -42,7 +66,7 @@ func TestASuccessorKeepsARevocationWhoseEntryIsLost(t *testing.T) {
 			revoker := map[string]string{"a survivor": other, "the admin's settings": own, "the folder's admin": admin}[knower]
 			a.Stop()
 			for range 8 { // The command waits only so long for the proof, which a busy machine may not give in time.
-				d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+				d.revokeEveWithoutASeat(revoker)
 				if c, err := pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile)); err == nil && c.Trust().Revoked.Covers(eve) {
 					break
 				}
@@ -189,7 +213,7 @@ func TestAFinishedFoundingIsNotReportedToSettingsThatKnowAnotherRevocation(t *te
 	eve, revoker := d.issueEve(), d.copyAdmin()
 	d.Voters[0].Stop()
 	d.Await(func() error {
-		d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+		d.revokeEveWithoutASeat(revoker)
 		if c := logtest.Must(pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile))); !c.Trust().Revoked.Covers(eve) {
 			return os.ErrNotExist
 		}
@@ -213,7 +237,7 @@ func TestAnAdminGivesASuccessorTheRevocationThatOnlyItsSettingsKnow(t *testing.T
 	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	eve, revoker := d.issueEve(), d.copyAdmin()
 	d.Voters[0].Stop()
-	d.MustRun("credentials", "revoke", "eve", "--connection", revoker)
+	d.revokeEveWithoutASeat(revoker)
 	d.Await(func() error { // The command waits only so long for the proof.
 		d.Run("credentials", "refresh", "--connection", revoker)
 		if !logtest.Must(pki.Load(filepath.Join(revoker, config.CredentialFile), filepath.Join(revoker, pki.CAFile))).Trust().Revoked.Covers(eve) {

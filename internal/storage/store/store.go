@@ -97,6 +97,8 @@ type Options struct {
 
 	// Manual starts no background work, for tests that do it themselves.
 	Manual bool
+	// Vet, if set, may refuse the folder for the handovers in it, before Open has written anything.
+	Vet func([]verify.Handover) error
 }
 
 // Fetch returns entries from index from on: at least one, and up to index to if it can.
