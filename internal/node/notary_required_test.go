@@ -18,7 +18,7 @@ import (
 func TestAClusterWithoutNotariesStaysOnLoopback(t *testing.T) {
 	t.Parallel()
 	const elsewhere, reason = "elsewhere.invalid:7400", "each voter needs a notary"
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	a := c.Voters[0]
 	_, admin := c.Party(site.Admin)
 	web := admin.Transport(nil).HTTPClient()

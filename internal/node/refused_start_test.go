@@ -32,7 +32,7 @@ func contentsOf(t *testing.T, dirs ...string) map[string][sha256.Size]byte {
 
 func TestARefusedStartWritesNothing(t *testing.T) {
 	t.Parallel()
-	c, other := testcluster.Start(t, testcluster.Options{Notaries: true, Learners: 1}), testcluster.New(t, testcluster.Options{})
+	c, other := testcluster.Start(t, testcluster.Options{Learners: 1}), testcluster.New(t, testcluster.Options{})
 	c.MustRun("submit", "pay Alice")
 	a, b, learner, notary := c.Voters[0], c.Voters[1], c.Learners[0], c.Notaries[0]
 	for _, n := range []*testcluster.Node{a, b, c.Voters[2], learner, notary} {

@@ -11,17 +11,18 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-func TestARevocationIsNotDoneWhileOnlyTwoVotersHoldIt(t *testing.T) {
+func TestARevocationIsNotDoneWhileOnlyTwoSeatsHoldIt(t *testing.T) {
 	c := startPlain(t)
 	c.issue("eve")
 	c.issue("fay")
 	revoker := c.copyOf(c.UserDir("admin"))
 	c.freeze(revoker, pki.KeptFile)
-	c.MustRun("credentials", "revoke", "fay", "--connection", revoker)
 	c.Voters[0].Stop()
+	c.MustRun("credentials", "revoke", "fay", "--connection", revoker)
+	c.Notaries[0].Stop()
 	c.AwaitFailure(exitUnavailable, []string{"credentials", "revoke", "eve", "--connection", revoker, "--timeout", "4s"}, "a successor could lose it")
 	c.AwaitFailure(exitUnavailable, []string{"credentials", "revoke", "eve", "--dir", c.bank, "--timeout", "4s"}, "a successor could lose it")
-	c.Voters[0].Start()
+	c.Notaries[0].Start()
 	c.MustRun("credentials", "revoke", "eve")
 }
 

@@ -150,10 +150,7 @@ func TestANotaryThatIsRebootedWaitsForBothOtherSeats(t *testing.T) {
 
 func TestANotaryAsksNobodyUntilTheUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
-	c := testcluster.New(t, testcluster.Options{Notaries: true, FifthRules: true})
-	each(votersAndNotaries(c), start)
-	c.Resume() // The notaries' first records are of another genesis.
-	c.MustRun("status", "--wait")
+	c := startNotarized(t, testcluster.Options{FifthRules: true})
 	c.Voters[2].Kill()
 	cutPower(t, c.Notaries[:1])
 	mustSave(t, c, "pay Alice")

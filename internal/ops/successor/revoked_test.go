@@ -40,7 +40,7 @@ func (d *drill) revokeEveWithoutASeat(settings string) {
 
 func TestARevocationThatOneSeatLacksIsNotCalledDoneAndThenOutlivesTheOthers(t *testing.T) {
 	t.Parallel()
-	d := newDrill(t, testcluster.Options{})
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
 	a, eve, settings := d.Voters[0], d.issueEve(), d.copyAdmin()
 	a.Stop()
 	d.revokeEveWithoutASeat(settings)
