@@ -27,6 +27,7 @@ const (
 var allowed = map[string]pki.Roles{
 	"AdminService/GetStatus": watchers, "AdminService/Swap": pki.Admin, "AdminService/PrepareSwap": pki.Admin, "AdminService/Move": pki.Admin,
 	"AdminService/AppointNotary": pki.Admin, "AdminService/FindNotary": pki.Voter,
+	"AdminService/AnswerNotary": pki.Notary, "AdminService/ExcuseNotary": pki.Admin, "AdminService/WarnNotary": pki.Admin,
 	"RetentionService/ListCopies": pki.Admin, "RetentionService/CheckCopy": pki.Admin,
 	"RetentionService/ReadCopy": nodes | pki.Admin | pki.Reader, "RetentionService/GetVolume": nodes | pki.Admin | pki.Reader,
 	"AdminService/Testify": watchers | pki.Voter | pki.Learner, "AdminService/Examine": pki.Admin, "AdminService/Resume": pki.Admin,

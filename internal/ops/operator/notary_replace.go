@@ -26,7 +26,7 @@ type Notarized struct {
 // ReplaceNotary has a seat's voter use the notary at an address, and waits until it votes under a key that this notary
 // vouches for. After any failure it is safe to run again.
 func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (done Notarized, _ error) {
-	syncs := syncWatch{}
+	syncs, moved := syncWatch{}, false
 	err := Await(ctx, func() error {
 		cluster, err := o.SurveyVoters(ctx)
 		if err != nil {
@@ -37,7 +37,7 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 			return unlessSilent(err)
 		}
 		if link := voter.notary(); voter.calls(address) && link.GetNextAddress() == "" {
-			if done = (Notarized{seat, voter.Name, link.GetName(), address, cluster.standsForOthers(voter)}); len(done.WaitsFor) > 0 {
+			if done = (Notarized{seat, voter.Name, link.GetName(), address, cluster.standsForOthers(voter, moved)}); len(done.WaitsFor) > 0 {
 				return nil
 			}
 			return checkNotarized(voter)
@@ -54,7 +54,8 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		}
 		// The voter pauses as it takes its next key. If its notary is silent, it gives up the present one at once.
 		others := slices.DeleteFunc(slices.Clone(cluster.Voters), func(n Node) bool { return n.Seat == seat })
-		if err := syncs.check(others...); err != nil && !standsForNotary(voter, others) && !o.onlyMoved(ctx, voter, address) {
+		moved = o.onlyMoved(ctx, voter, address)
+		if err := syncs.check(others...); err != nil && !standsForNotary(voter, others) && !moved {
 			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
 				"If the log stands, and all three voters run, name a new notary for each that is lost for good: tally resume --never-restored --notary SEAT=ADDRESS", ErrUnreachable, err)
 		}
@@ -79,10 +80,10 @@ func (o *Operator) onlyMoved(ctx context.Context, voter Node, address string) bo
 }
 
 // standsForOthers returns the seats whose silent notaries keep the log standing, if a voter's own has taken up its record.
-// A voter has no key to show until it has met a peer.
-func (c *Cluster) standsForOthers(voter Node) (seats []string) {
+// A voter has no key to show until it has met a peer. That says nothing of a new notary, under which it has yet to be readmitted.
+func (c *Cluster) standsForOthers(voter Node, moved bool) (seats []string) {
 	link := voter.notary()
-	sound := link.GetVouches() || link.GetRequests() > 0 && len(voter.Status.GetVoter().GetKey()) == 0
+	sound := link.GetVouches() || moved && link.GetRequests() > 0 && len(voter.Status.GetVoter().GetKey()) == 0
 	able := c.countVoters(func(n Node) bool { return n.Status.GetVoter().GetProven() && n.notary().GetProblem() == "" })
 	if !sound || link.GetProblem() != "" || able >= 2 {
 		return nil

@@ -21,3 +21,17 @@ func TestAVoterDoesNotCountAsSigningBeforeItsNewNotaryVouchesForIt(t *testing.T)
 		}
 	}
 }
+
+func TestAVoterWithNoKeyUnderANewNotaryIsNotDoneWhileAnothersIsSilent(t *testing.T) {
+	t.Parallel()
+	under := func(seat string, link *tallyv1.NotaryLink) Node {
+		return Node{Seat: seat, Status: &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{Notary: link}}}
+	}
+	c := Cluster{Voters: []Node{under("a", &tallyv1.NotaryLink{Problem: "no answer"}), under("c", &tallyv1.NotaryLink{Requests: 1})}}
+	if seats := c.standsForOthers(c.Voters[1], false); len(seats) > 0 {
+		t.Errorf("a new notary is done, but for %v", seats)
+	}
+	if seats := c.standsForOthers(c.Voters[1], true); len(seats) != 1 {
+		t.Errorf("one that has only moved waits for %v", seats)
+	}
+}
