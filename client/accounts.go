@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,7 +46,7 @@ type AccountsPage struct {
 func (p *AccountsPage) verified() *Verified { return &p.Verified }
 
 // Accounts lists accounts in the order of their opening, all as they stood at one state hash. A page may be empty.
-// It waits for that hash, which takes about a second. A list of several pages comes from one node, and is [ErrUnavailable] if that fails
+// It waits for one that covers all that the node has shown, which takes about a second. A list of several pages comes from one node, and is [ErrUnavailable] if that fails
 // or has no room to keep the state, or if the caller pauses for 30 s. [Config].Patience limits the wait for each page.
 func (r *Reader) Accounts(ctx context.Context, query AccountsQuery, fresh Freshness) iter.Seq2[AccountsPage, error] {
 	return func(yield func(AccountsPage, error) bool) {
@@ -71,7 +72,7 @@ func (r *Reader) listAccounts(ctx context.Context, query AccountsQuery, fresh Fr
 	} else if err := r.requireLedger(); err != nil {
 		return err
 	}
-	request := &tallyv1.ListAccountsRequest{Owner: cmp.Or(query.Owner, r.Scope()), Start: query.Start, Limit: proofpb.MaxListed}
+	request := &tallyv1.ListAccountsRequest{Owner: cmp.Or(query.Owner, r.Scope()), Start: query.Start, Limit: proofpb.MaxListed, Wait: true}
 	if countable := request.GetOwner() != "" && query.Start == 0; query.Asset == nil && query.Limit > 0 && !countable {
 		request.Limit = uint32(min(query.Limit, proofpb.MaxListed))
 	}
@@ -84,7 +85,7 @@ func (r *Reader) listAccounts(ctx context.Context, query AccountsQuery, fresh Fr
 		return nil
 	}
 	// Many nodes are asked during the wait for a state hash, and only one should bear the cost of keeping it. So the list begins again.
-	request.Keep, query.Limit = true, limit
+	request.Keep, request.Wait, query.Limit = true, false, limit
 	for page, err := range pipeline.InOrder(ctx, readsAhead, r.keptPages(ctx, request, Freshness{MinIndex: first.Verified.Index})) {
 		if err != nil {
 			return err
@@ -138,20 +139,32 @@ func (p *AccountsPage) narrow(query *AccountsQuery) (_ AccountsPage, last bool) 
 
 var errLeftOut = fmt.Errorf("%w: it leaves out an account that two voters list", ErrUnverified)
 
+// leftOutError is errLeftOut with the node that did so.
+type leftOutError struct{ by *node }
+
+func (e leftOutError) Error() string { return fmt.Sprintf("node %s: %v", e.by.address, errLeftOut) }
+func (e leftOutError) Unwrap() error { return errLeftOut }
+
 func (r *Reader) accountsPage(ctx context.Context, request *tallyv1.ListAccountsRequest, fresh Freshness) (AccountsPage, error) {
 	request = proto.CloneOf(request) // A node that has lost the race may still be reading it.
 	return patiently(ctx, r, r.patience, func(ctx context.Context) (page AccountsPage, err error) {
+		var caught sync.Map // An honest node waits for a state hash, so one that was caught would win the race again.
 		for range r.candidates() {
 			page, err = believe(ctx, r, fresh, func(ctx context.Context, n *node, d demand) (reply[AccountsPage], error) {
+				if _, lied := caught.Load(n); lied {
+					return reply[AccountsPage]{}, errLeftOut
+				}
 				page, whole, err := r.accountsAt(ctx, n, request, d.Freshness)
 				if err != nil || whole {
 					return reply[AccountsPage]{value: page}, err
 				}
 				return r.partOfOwner(request, page, n), nil
 			})
-			if !errors.Is(err, errLeftOut) {
+			lie, leftOut := errors.AsType[leftOutError](err)
+			if !leftOut {
 				break
 			}
+			caught.Store(lie.by, nil)
 			r.moveOn(r.arrive())
 		}
 		return page, err
@@ -171,7 +184,7 @@ func (r *Reader) partOfOwner(request *tallyv1.ListAccountsRequest, page Accounts
 		before, _ := slices.BinarySearch(slots, *cmp.Or(page.Next, &page.end))
 		a := reply[AccountsPage]{value: page, open: claimOf(slots[:before])}
 		if !slices.Equal(slots[:before], page.slots) {
-			a.absent = fmt.Errorf("node %s: %w", from.address, errLeftOut)
+			a.absent = leftOutError{from}
 		}
 		return a, err
 	}}

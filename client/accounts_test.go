@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect/v2"
+	"connectrpc.com/connect/v2/connecthttp"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -94,6 +96,28 @@ func TestALongListIsOfOneIndexWhileTheLedgerMoves(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("the count and the sum are %v, want %v", got, want)
+		}
+	}
+}
+
+func TestAListIsNeverOlderThanAnEarlierAnswerOfItsNode(t *testing.T) {
+	b := startBank(t)
+	r := readerAt(t, b.Cluster, "alice", b.Voters[0].Address)
+	_, alice := b.Party("alice")
+	web := alice.Transport(nil).HTTPClient()
+	defer web.CloseIdleConnections()
+	raw := tallyv1connect.NewLedgerServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+b.Voters[0].Address)))
+	logtest.Must(r.ProvedBalance(b.Context(), 10, barrier))
+	for range 3 {
+		paid := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+		shown := logtest.Must(r.Balance(b.Context(), 10, client.Freshness{MinIndex: paid + 1}))
+		if page := logtest.Must(raw.ListAccounts(b.Context(), &tallyv1.ListAccountsRequest{Prove: true})); page.GetVerified().GetIndex() < shown.Verified.Index {
+			t.Errorf("after a balance at %d, a proved page states %d", shown.Verified.Index, page.GetVerified().GetIndex())
+		}
+		for page, err := range r.Accounts(b.Context(), client.AccountsQuery{}, client.Freshness{}) {
+			if testkit.Must(t, err); page.Verified.Index < shown.Verified.Index || page.Accounts[0] != shown.Account {
+				t.Errorf("after %+v at %d, the list has %+v at %d", shown.Account, shown.Verified.Index, page.Accounts[0], page.Verified.Index)
+			}
 		}
 	}
 }

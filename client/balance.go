@@ -132,10 +132,7 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 		if least >= pastAllShown {
 			request.ProvedIndex, request.Wait, needed = max(fresh.MinIndex, 1), waits || fresh.MinIndex == 0 || fresh.MaxStaleness > 0, fresh
 		}
-		said, err := r.balanceAt(ctx, n, request, fresh)
-		if err == nil && said.attested != nil {
-			err = unverified(errors.New("it gives an attestation in place of a state hash"))
-		}
+		said, err := r.hashedAt(ctx, n, request, fresh)
 		// A node that is cut off gets no next state hash, but has an attestation of what it has shown since the last.
 		if err == nil && least == pastAllShown && !n.branch && !request.GetWait() && said.rows.Size() < said.response.GetVerified().GetIndex() {
 			said, err = r.balanceAt(ctx, n, &tallyv1.GetBalanceRequest{Account: &account, Attest: true, ProvedIndex: fresh.MinIndex}, fresh)
@@ -149,6 +146,15 @@ func (r *Reader) hashedBalance(ctx context.Context, account, least uint64, fresh
 		}
 		return said, b.reply(account).absent
 	})
+}
+
+// hashedAt is balanceAt for a request that only a state hash may answer.
+func (r *Reader) hashedAt(ctx context.Context, n *node, request *tallyv1.GetBalanceRequest, fresh Freshness) (balanceAnswer, error) {
+	said, err := r.balanceAt(ctx, n, request, fresh)
+	if err == nil && said.attested != nil {
+		err = unverified(errors.New("it gives an attestation in place of a state hash"))
+	}
+	return said, err
 }
 
 // balanceAt asks one node for an account with its proof.

@@ -27,7 +27,7 @@ import (
 	"tally/verify"
 )
 
-func TestOneStreamOfManyAccountsYieldsBeforeItHasReadThemAll(t *testing.T) {
+func TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll(t *testing.T) {
 	testkit.Slow(t)
 	if testkit.RaceDetector {
 		t.Skip("under the detector a node needs longer for these pages than a client waits")
@@ -48,7 +48,7 @@ func TestOneStreamOfManyAccountsYieldsBeforeItHasReadThemAll(t *testing.T) {
 		read.Add(int64(len(page.GetEntries())))
 	}}
 	patient := func(c *client.Config) { c.Patience = testcluster.Patience } // The liar answers one read at a time, and a starved node takes a second for each.
-	for posting, err := range readerWith(b, "admin", patient, l.serve(t, b.Cluster, "learner").address).StreamMovements(b.Context(), followed, 0, verify.ClusterID{}) {
+	for posting, err := range readerWith(b, "admin", patient, l.serve(t, b.Cluster, "learner").address).Movements(b.Context(), followed, 0) {
 		if err != nil || len(posting.Movements) != accounts {
 			t.Fatalf("the opening has %d movements: %v", len(posting.Movements), err)
 		}
@@ -71,7 +71,7 @@ func TestAStreamGoesOnWhileAnyAccountGetsAPage(t *testing.T) {
 		}
 		return nil
 	}}
-	for _, err := range readerWith(b, "admin", noVoters, l.serve(t, b.Cluster, "learner").address).StreamMovements(b.Context(), []uint64{1, 10}, 0, verify.ClusterID{}) {
+	for _, err := range readerWith(b, "admin", noVoters, l.serve(t, b.Cluster, "learner").address).Movements(b.Context(), []uint64{1, 10}, 0) {
 		testkit.Must(t, err)
 		break
 	}
@@ -126,7 +126,7 @@ func TestAStreamGivesWhatTheStatementsDo(t *testing.T) {
 				},
 			}
 			got, mark := map[uint64][]string{}, b.book(b.admin, ledger.Transfer{From: 1, To: 11, Amount: 1}, "")
-			for posting, err := range b.admin.StreamMovements(t.Context(), followed, from, verify.ClusterID{}) {
+			for posting, err := range b.admin.Movements(t.Context(), followed, from) {
 				testkit.Must(t, err)
 				for account, m := range posting.Movements {
 					got[account] = append(got[account], describe(account, m))
@@ -228,7 +228,7 @@ func TestNoChangeToAStreamGetsPastItsFollower(t *testing.T) {
 		},
 		"accounts": func() (got []string, _ error) {
 			l.play(ofAccounts)
-			for p, err := range r.StreamMovements(b.Context(), []uint64{10, 11, 12}, ofAccounts[0].GetState().GetSize(), verify.ClusterID{}) {
+			for p, err := range r.Movements(b.Context(), []uint64{10, 11, 12}, ofAccounts[0].GetState().GetSize()) {
 				if err != nil {
 					return got, err
 				}
@@ -336,12 +336,31 @@ func TestABacklogOutlastsAReadThatWaitsBehindItsOthers(t *testing.T) {
 		}
 		return t.Context().Err()
 	}}
-	for posting, err := range readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "slow").address).StreamMovements(b.Context(), []uint64{10, 11}, 0, verify.ClusterID{}) {
+	for posting, err := range readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "slow").address).Movements(b.Context(), []uint64{10, 11}, 0) {
 		if err != nil || len(posting.Movements) != 2 {
 			t.Errorf("the opening has %d movements: %v", len(posting.Movements), err)
 		}
 		break
 	}
+}
+
+func TestAStreamWaitsAtANodeThatIsBehindItsCursor(t *testing.T) {
+	b := startBank(t)
+	ahead := logtest.Must(b.admin.Barrier(b.Context())).MinIndex + 40
+	first := make(chan error, 1)
+	go func() {
+		for posting, err := range readerAt(t, b.Cluster, "alice", b.Voters[0].Address).Movements(b.Context(), []uint64{10}, ahead) {
+			if err == nil && posting.Index < ahead {
+				err = fmt.Errorf("it gives entry %d", posting.Index)
+			}
+			first <- err
+			return
+		}
+	}()
+	for b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "") < ahead {
+		continue
+	}
+	testkit.Must(t, <-first)
 }
 
 func TestAFollowerAsksNodesOfAnOlderReleaseOnceAndSaysWhatToDo(t *testing.T) {
@@ -358,7 +377,7 @@ func TestAFollowerAsksNodesOfAnOlderReleaseOnceAndSaysWhatToDo(t *testing.T) {
 	if _, err := r.Totals(b.Context(), client.AccountsQuery{}, client.Freshness{}); !strings.Contains(fmt.Sprint(err), "upgrade the nodes") || asked.Swap(0) != 1 {
 		t.Errorf("a list asks again, or gives %v", err)
 	}
-	for _, err := range r.StreamMovements(b.Context(), []uint64{1}, 0, verify.ClusterID{}) {
+	for _, err := range r.FollowOwner(b.Context(), client.OwnerQuery{}) {
 		if !strings.Contains(fmt.Sprint(err), "upgrade the nodes") || asked.Load() != 1 {
 			t.Fatalf("after %d tries: %v", asked.Load(), err)
 		}

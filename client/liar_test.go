@@ -102,6 +102,9 @@ func (l *liar) answer(ctx context.Context, spec connect.Spec, stream connect.Ser
 
 // follow sends a stream that stands still after its last update.
 func (l *liar) follow(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	if l.mishear != nil { // That is for single calls, so the liar is then a node of the release that had only those.
+		return connect.NewError(connect.CodeUnimplemented, "procedure not registered")
+	}
 	request := new(tallyv1.FollowRequest)
 	err := stream.Receive(request)
 	if err == nil && l.refuse != nil {

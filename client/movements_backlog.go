@@ -202,7 +202,7 @@ func (b *backlog) fill(posting Posting) error {
 
 // next gives no movements only at the end. It counts each page and each seek, and may be called again after an error.
 func (p *pastReader) next(ctx context.Context, b *backlog) (movements []Movement, _ error) {
-	for len(p.marks) > 0 && len(movements) == 0 {
+	for here := p.arrive(); len(p.marks) > 0 && len(movements) == 0; {
 		start := p.marks[len(p.marks)-1]
 		if p.seeking {
 			found, err := p.seek(ctx, start, p.shown.since, p.stride)
@@ -224,6 +224,9 @@ func (p *pastReader) next(ctx context.Context, b *backlog) (movements []Movement
 			}
 		default: // If the page was planned, the node has cut it short.
 			p.marks, p.seeking = append(p.marks, *page.Next), !p.planned
+			if p.planned && p.overstays(here) { // A learner could cut each page to one movement.
+				here = p.moveOn(here)
+			}
 		}
 		if err != nil {
 			return nil, err

@@ -13,6 +13,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -37,6 +38,29 @@ func cutPage(m proto.Message) (cut bool) {
 		page.Entries, page.Movements = page.GetEntries()[:1], page.GetMovements()[:1]
 	}
 	return cut
+}
+
+func TestAStreamLeavesALearnerThatCutsThePagesOfItsBacklog(t *testing.T) {
+	b := startBank(t)
+	const payments = 300
+	b.bookMany(payments, func(int) client.Command { return client.LedgerCommand(ledger.Transfer{From: 1, To: 10, Amount: 1}, "") })
+	logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 10, barrier))
+	var cuts atomic.Int32
+	l := &liar{edit: func(m proto.Message) {
+		if cutPage(m) {
+			cuts.Add(1)
+			time.Sleep(100 * time.Millisecond) // too short for a hedge
+		}
+	}}
+	amongBoth := amongLearners(l.serve(t, b.Cluster, "liar").address, new(liar).serve(t, b.Cluster, "honest").address)
+	r := readerWith(b, "alice", func(c *client.Config) { amongBoth(c); c.Patience = time.Hour }, l.address)
+	for _, err := range r.Movements(b.Context(), []uint64{10}, 0) {
+		testkit.Must(t, err)
+		break
+	}
+	if cuts.Load() >= payments-1 {
+		t.Error("it took the learner's pages through every payment, one at a time")
+	}
 }
 
 func TestAStatementLeavesALearnerThatMakesNoHeadway(t *testing.T) {

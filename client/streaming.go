@@ -83,7 +83,7 @@ func (s *streaming) run(ctx context.Context, follow func(context.Context, *node)
 		}
 		err = explain(ctx, n.address, n.orOlder(err))
 		needsVoter := errors.Is(err, ErrPruned) || refusal(err)
-		if needsVoter || errors.Is(err, errStandstill) {
+		if needsVoter || passing(err) && !errors.Is(err, ErrFull) { // It may be a voter that has retired.
 			s.seekVoters(ctx)
 		}
 		if needsVoter || voters != nil {

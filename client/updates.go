@@ -13,8 +13,10 @@ import (
 	"tally/verify"
 )
 
-// idleEntries is how many entries follow the newest state of an idle log: its checkpoint, and each seat's hash, which one may repeat.
-const idleEntries = 1 + verify.Seats + 1
+// idleAfter reports whether a certificate has nothing past a state but what an idle log has there.
+func idleAfter(state uint64, c *verify.Certificate) bool {
+	return state <= c.Size && c.Size <= state+proofpb.IdleEntries
+}
 
 // update is what a node has proved at one state hash. Its entries are still to be read.
 type update struct {
@@ -67,8 +69,7 @@ func (s *streaming) followUpdates(ctx context.Context, n *node, request *tallyv1
 			further, err = take(from, u)
 		}
 		if err == nil {
-			size := u.certificate.Size
-			err = pace.note(u.certificate, further, u.state == nil && s.whole && from.size <= size && size <= from.size+idleEntries)
+			err = pace.note(u.certificate, further, u.state == nil && s.whole && idleAfter(from.size, u.certificate))
 		}
 		if err != nil {
 			return err

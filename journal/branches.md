@@ -3,7 +3,7 @@
 ## The problem
 
 A full learner needs 430 Mbit/s, and a thin one takes 0.8 core and holds every bank's balances. An office has 10 to 100 Mbit/s.
-`tally follow` polled each account in turn: with 25,000 accounts its median line came 55 s late, and it cost the learner 0.4 core.
+`tally follow` [polled](one-stream-of-movements.md) each account in turn: with 25,000 accounts its median line came 55 s late, and it cost the learner 0.4 core.
 Tally could prove any one account, but not cheaply that all the others had not moved.
 
 All figures here are from a shared 32-core VM whose load was between 80 and 330. Code ran two to three times slower there than on a quiet one. **Counted** marks what was not built.

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/api/owners"
 	"tally/internal/replica"
 	"tally/internal/state"
 	testkit "tally/internal/testing/kit"
@@ -36,7 +35,7 @@ func TestAStateIsKeptWhileItIsReadHoweverTheLogGrows(t *testing.T) {
 			if again == nil || again.Checkpoint == listed {
 				t.Fatalf("it keeps %v, want a copy", again)
 			}
-			if account := logtest.Must(owners.RowsOf(again).Account(1)); account.Number != 2 || account.Balance != 0 {
+			if account := logtest.Must(ledger.Rows(again.CheckedRows()).Account(1)); account.Number != 2 || account.Balance != 0 {
 				t.Errorf("the copy has %+v", account)
 			}
 			again.Release()

@@ -29,6 +29,7 @@ type listing struct {
 	request *tallyv1.ListAccountsRequest
 	page    *tallyv1.ListAccountsResponse
 	state   *replica.Proved
+	rows    ledger.Rows // of that state
 	index   *owners.Index
 	read    map[string][]uint64 // the slots that the page rests on, by table
 }
@@ -42,8 +43,8 @@ func (s *Server) ListAccounts(ctx context.Context, request *tallyv1.ListAccounts
 	switch numbered := len(request.GetNumbers()) > 0; {
 	case !l.caller.ReadsAll && (numbered || cmp.Or(request.GetOwner(), l.caller.Name) != l.caller.Name):
 		return nil, connect.Errorf(connect.CodePermissionDenied, "%q lacks the reader role, so it may list only its own accounts", l.caller.Name)
-	case len(request.GetNumbers()) > proofpb.MaxListed, numbered && (request.GetOwner() != "" || request.GetStart() != 0):
-		return nil, connect.Errorf(connect.CodeInvalidArgument, `"numbers" has at most %d, and goes with no "owner" or "start"`, proofpb.MaxListed)
+	case len(request.GetNumbers()) > proofpb.MaxListed, numbered && (request.GetOwner() != "" || request.GetStart() != 0 || request.GetAtIndex() != 0):
+		return nil, connect.Errorf(connect.CodeInvalidArgument, `"numbers" has at most %d, and goes with no "owner", "start" or "atIndex"`, proofpb.MaxListed)
 	case request.GetProve() && request.Asset != nil:
 		return nil, connect.NewError(connect.CodeInvalidArgument, `nothing proves that no account of an "asset" is left out, so choose them yourself`)
 	}
@@ -51,7 +52,7 @@ func (s *Server) ListAccounts(ctx context.Context, request *tallyv1.ListAccounts
 		return nil, err
 	}
 	defer l.state.Release()
-	l.index = s.followed.Of(s.Replica)
+	l.rows, l.index = l.state.CheckedRows(), s.followed.Of(s.Replica)
 	if err := l.fill(ctx); err != nil {
 		return nil, failure(err)
 	}
@@ -69,7 +70,7 @@ func (l *listing) chooseState(ctx context.Context) (*replica.Proved, error) {
 		return nil, connect.Errorf(connect.CodeUnavailable, "this node has not kept the state at index %d, or has let it go after a pause of %v or for lack of room; list again", at, keptIdle)
 	}
 	least := max(l.fresh.MinSize, 1)
-	if l.fresh.Barrier || l.fresh.MaxStaleness > 0 || !l.request.GetProve() { // A plain answer is never older than one before it.
+	if l.fresh.Barrier || l.fresh.MaxStaleness > 0 || l.request.GetWait() || !l.request.GetProve() { // These accounts are never older than an answer before them.
 		least = l.view.Size
 	}
 	return l.awaitProved(ctx, least)
@@ -80,9 +81,10 @@ func (l *listing) fill(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// PORT: a kept or proved listing states its state hash, which may lie before the verified index of an earlier answer.
-	l.shown.raise(l.state.Size)
-	l.page.Verified = &tallyv1.Verified{Index: l.state.Size, LogTimeMs: l.state.Time, Root: basis.State.Log[:]}
+	if !l.request.GetProve() { // A later page of a kept list goes on with the answer that its first page began.
+		l.shown.raise(l.state.Size)
+		l.page.Verified = &tallyv1.Verified{Index: l.state.Size, LogTimeMs: l.state.Time, Root: basis.State.Log[:]}
+	}
 	// A caller that checks the state sees this for itself, and a kept state may be a copy without that table.
 	if l.state.Len(ledger.GapsTable) == 0 && !l.request.GetProve() && l.request.GetAtIndex() == 0 {
 		return connect.NewError(connect.CodeFailedPrecondition, "accounts are listed only once tally upgrade finish has been run")
@@ -99,8 +101,7 @@ func (l *listing) fill(ctx context.Context) error {
 	if err := l.exposeState(ctx, l.state.Size); err != nil {
 		return err
 	}
-	l.verified() // Its certificate counts as shown.
-	l.page.Certificate, l.page.State = l.note(), l.bases.encode(basis)
+	l.page.Verified, l.page.Certificate, l.page.State = l.verified(), l.note(), l.bases.encode(basis)
 	for _, table := range slices.Sorted(maps.Keys(l.read)) {
 		slices.Sort(l.read[table])
 		proof, err := l.state.ProveRows(table, slices.Compact(l.read[table]))
@@ -114,7 +115,7 @@ func (l *listing) fill(ctx context.Context) error {
 
 func (l *listing) row(table string, at machine.Slot) ([]byte, error) {
 	l.read[table] = append(l.read[table], uint64(at))
-	return l.state.Row(table, at), nil
+	return l.rows(table, at)
 }
 
 func (l *listing) add(slots []machine.Slot) error {
@@ -137,14 +138,7 @@ func (l *listing) slots(ctx context.Context) (slots []machine.Slot, err error) {
 	switch {
 	case end == 0:
 	case len(l.request.GetNumbers()) > 0:
-		var places []ledger.Slots
-		places, err = l.index.Locate(l.request.GetNumbers())
-		for _, now := range places {
-			if now.Open && now.Row < end {
-				slots = append(slots, now.Row)
-			}
-		}
-		return slots, err
+		return l.numberedSlots(ctx)
 	case l.request.GetOwner() != "" || !l.caller.ReadsAll:
 		slots, err = l.ownersSlots(ctx, start, limit+1)
 	default:
@@ -158,16 +152,35 @@ func (l *listing) slots(ctx context.Context) (slots []machine.Slot, err error) {
 	return slots, err
 }
 
+// numberedSlots takes its hints from the newest state, which nobody has confirmed. So for a caller that checks no proof, the rows must bear them out.
+func (l *listing) numberedSlots(ctx context.Context) (slots []machine.Slot, _ error) {
+	numbers, end := l.request.GetNumbers(), l.state.Len(ledger.AccountsTable)
+	places, err := l.index.Locate(numbers)
+	for i := 0; i < len(places) && err == nil; i++ {
+		now := ledger.Location{Open: places[i].Open, Slot: places[i].Row}
+		if now.Open && now.Slot < end {
+			slots = append(slots, now.Slot)
+		}
+		if !l.request.GetProve() {
+			rows := rowReader{rows: l.state.Rows()}
+			_, err = rows.account(numbers[i], now, l.Replica)
+			err = errors.Join(err, gate.Spend(ctx, 0))
+		}
+	}
+	return slots, err
+}
+
 func (l *listing) ownersSlots(ctx context.Context, start machine.Slot, most int) ([]machine.Slot, error) {
 	owner, found, err := l.index.Named(l.state, cmp.Or(l.request.GetOwner(), l.caller.Name))
 	if err != nil || !found {
 		return nil, err
 	}
 	at, found, err := l.index.Row(l.state, owner.ID)
+	if err == nil && found {
+		_, err = l.row(ledger.OwnersTable, at)
+	}
 	if err != nil {
 		return nil, err
-	} else if found {
-		l.read[ledger.OwnersTable] = []uint64{uint64(at)}
 	}
 	return l.index.Accounts(l.state, owner.ID, start, l.state.Len(ledger.AccountsTable), most, pause(ctx))
 }

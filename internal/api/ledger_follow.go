@@ -37,6 +37,7 @@ type follower struct {
 	index   *owners.Index
 	size    uint64 // of the last update's state
 	updated bool
+	stood   uint64 // the log's size at the last wait for a state
 
 	owners   []*followedOwner
 	byID     map[owners.ID]*followedOwner
@@ -110,6 +111,12 @@ func (f *follower) awaitState(ctx context.Context) (*replica.Proved, error) {
 	}
 	waiting, cancel := context.WithTimeout(ctx, followHeartbeat)
 	defer cancel()
+	// The voters' own entries prompt no state hash. A caller cannot tell many of those from entries that are held back, so a barrier prompts one.
+	size := f.Replica.View().Size
+	if size == f.stood && size > f.size+proofpb.IdleEntries {
+		_, _ = f.Replica.Fresh(waiting, replica.Freshness{Barrier: true}) // If it fails, the heartbeat shows that the node stands still.
+	}
+	f.stood = size
 	state, _ := f.Replica.AwaitProved(waiting, least)
 	return state, nil
 }

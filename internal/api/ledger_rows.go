@@ -35,11 +35,15 @@ func (r *rowReader) account(number uint64, now ledger.Location, newest *replica.
 	if now.Open && r.rows.Row(ledger.AccountsTable, now.Slot) != nil {
 		account, err := ledger.Rows(r.read).Account(now.Slot)
 		if err == nil && account.Number != number {
-			err = fmt.Errorf("this node cannot find the row of account %d", number)
+			err = errNoRowOf(number)
 		}
 		return proofpb.FromAccount(account), err
 	}
 	return nil, r.absence(number, now, newest)
+}
+
+func errNoRowOf(number uint64) error {
+	return fmt.Errorf("this node cannot find the row of account %d", number)
 }
 
 // absence reads the row that shows it. The newest state is not confirmed, so even an absence that needs no proof must have one.

@@ -7,7 +7,6 @@ import (
 
 	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/api/owners"
 	"tally/internal/storage/store"
 	"tally/ledger"
 	"tally/verify"
@@ -49,11 +48,14 @@ func (r reading) assetsOf(ctx context.Context, numbers []uint64) (assets []strin
 		return nil, err
 	}
 	defer state.Release()
+	rows := ledger.Rows(state.CheckedRows())
 	places, err := r.followed.Of(r.Replica).Locate(numbers)
 	for i := 0; i < len(places) && err == nil; i++ {
 		var found ledger.Location
 		if places[i].Open && places[i].Row < state.Len(ledger.AccountsTable) {
-			found.Account, err = owners.RowsOf(state).Account(places[i].Row)
+			if found.Account, err = rows.Account(places[i].Row); err == nil && found.Account.Number != numbers[i] {
+				err = errNoRowOf(numbers[i])
+			}
 		} else {
 			found, err = r.locate(&numbers[i])
 		}

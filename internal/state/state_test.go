@@ -316,6 +316,33 @@ func TestABitThatFlipsInAnIdleRowIsNeverProvedAndChangesTheHash(t *testing.T) {
 	}
 }
 
+func TestRowsThatAreReadInBulkAreCheckedAgainstTheirHashes(t *testing.T) {
+	const rows, flipped = 4096, 4001
+	l, hasher := switched(), new(state.Hasher)
+	for i := range rows {
+		_, row := l.rows.Append()
+		row[0], row[1] = 1, byte(i)
+	}
+	sound := logtest.Must(l.Freeze(l.size))
+	testkit.Must(t, hasher.Hash(sound))
+	l.rows.Read(flipped)[20] ^= 1
+	for _, c := range []*state.Checkpoint{sound, logtest.Must(sound.Copy("rows"))} {
+		read := c.CheckedRows()
+		for slot := range machine.Slot(rows + 1) {
+			row, err := read("rows", slot)
+			if slot/machine.GroupRows == flipped/machine.GroupRows {
+				testkit.WantError(t, err, state.ErrChanged)
+			} else if err != nil || !bytes.Equal(row, sound.Row("rows", slot)) {
+				t.Fatalf("slot %d gives %x, %v", slot, row, err)
+			}
+		}
+	}
+	next := logtest.Must(l.Freeze(l.size))
+	if testkit.Must(t, hasher.Hash(next)); slices.Equal(next.Roots(), sound.Roots()) {
+		t.Error("the next checkpoint does not show it")
+	}
+}
+
 func TestFindLooksWhereARowWas(t *testing.T) {
 	l := switched()
 	l.scribble(rand.New(rand.NewPCG(1, 1)), nil, 400)

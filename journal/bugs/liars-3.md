@@ -8,6 +8,6 @@
 
 **Fix.** It lasts only while a current node repeats it.
 
-**Test.** `TestOneNodesWordThatAnEntryIsOwedEndsNoStream` fails on e0dc65d7.
+**Test.** `TestOneNodesWordThatAnEntryIsOwedEndsNoStream` failed on e0dc65d7. It went with the code that read that claim: [a stream](../one-stream-of-movements.md) now judges a node by signed sizes alone.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 // Package owners finds an owner's accounts, and its lines in the newest part of the log, for all of a node's followers at once.
 //
-// The ledger keeps neither by owner, so a node that nobody follows pays nothing. What this package says is only a hint:
-// followers check it against the owners' rows.
+// The ledger keeps neither by owner, so a node that nobody follows pays nothing. Followers check what this package says against the owners' rows.
+// A plain listing takes it as it is, so each row is checked against its hash as it is read.
 package owners
 
 import (
@@ -62,14 +62,9 @@ func (s *Shared) Of(r *replica.Replica) *Index {
 // Current reports whether the node still has the state that the index is of.
 func (x *Index) Current() bool { return x.current() }
 
-// RowsOf reads a state that the caller holds.
-func RowsOf(state *replica.Proved) ledger.Rows {
-	return func(table string, at machine.Slot) ([]byte, error) { return state.Row(table, at), nil }
-}
-
 // learn needs x.mu.
 func (x *Index) learn(state *replica.Proved) error {
-	rows := RowsOf(state)
+	rows := ledger.Rows(state.CheckedRows())
 	for at := machine.Slot(len(x.byTerms)); at < state.Len(ledger.TermsTable); at++ {
 		name, err := rows.OwnerOf(at)
 		if err != nil {
@@ -165,7 +160,7 @@ func (x *Index) list(state *replica.Proved, to machine.Slot) (done bool, _ error
 	if err := x.learn(state); err != nil {
 		return false, err
 	}
-	for rows, end := RowsOf(state), min(to, x.listed+piece); x.listed < end; x.listed++ {
+	for rows, end := ledger.Rows(state.CheckedRows()), min(to, x.listed+piece); x.listed < end; x.listed++ {
 		terms, err := rows.TermsOf(x.listed)
 		if err != nil {
 			return false, err

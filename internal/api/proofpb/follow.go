@@ -84,3 +84,6 @@ func ReadLinkedEntry(r *wire.Reader) (_ verify.Entry, result []byte, _ error) {
 	result = r.Bytes()
 	return entry, result, errors.Join(r.Err(), err)
 }
+
+// IdleEntries is how many entries follow the newest state of an idle log: its checkpoint, and each seat's hash, which one may repeat.
+const IdleEntries = 1 + verify.Seats + 1

@@ -2191,10 +2191,12 @@ type ListAccountsRequest struct {
 	Prove bool `protobuf:"varint,6,opt,name=prove,proto3" json:"prove,omitempty"`
 	// If there is a next page, keep this state for it: while a page is asked for every 30 s, and the node has room.
 	Keep bool `protobuf:"varint,7,opt,name=keep,proto3" json:"keep,omitempty"`
-	// The verified index of the page before, which asked to keep. A node that lacks that state is unavailable.
+	// The index of the accounts on the page before, which asked to keep. A node that lacks that state is unavailable.
 	AtIndex uint64 `protobuf:"varint,8,opt,name=at_index,json=atIndex,proto3" json:"at_index,omitempty"`
 	// In place of a page, these accounts, less those that are not open. It takes the reader role. At most 16,384.
-	Numbers       []uint64 `protobuf:"varint,9,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Numbers []uint64 `protobuf:"varint,9,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	// With prove, wait for a state hash that covers all that the node has shown. Without prove, a first page always does.
+	Wait          bool `protobuf:"varint,10,opt,name=wait,proto3" json:"wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2292,9 +2294,16 @@ func (x *ListAccountsRequest) GetNumbers() []uint64 {
 	return nil
 }
 
+func (x *ListAccountsRequest) GetWait() bool {
+	if x != nil {
+		return x.Wait
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// That of a state hash.
+	// That of the accounts, which is a state hash. With prove it is the node's, and the tables are of the index in state.
 	Verified *Verified  `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
 	Accounts []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	// Left out on the last page.
@@ -2583,7 +2592,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
 	"\vattestation\x18\x03 \x01(\fR\vattestation\x12&\n" +
-	"\x04rows\x18\x04 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\x8e\x02\n" +
+	"\x04rows\x18\x04 \x03(\v2\x12.tally.v1.RowProofR\x04rows\"\xa2\x02\n" +
 	"\x13ListAccountsRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x19\n" +
@@ -2593,7 +2602,9 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05prove\x18\x06 \x01(\bR\x05prove\x12\x12\n" +
 	"\x04keep\x18\a \x01(\bR\x04keep\x12\x19\n" +
 	"\bat_index\x18\b \x01(\x04R\aatIndex\x12\x18\n" +
-	"\anumbers\x18\t \x03(\x04R\anumbersB\b\n" +
+	"\anumbers\x18\t \x03(\x04R\anumbers\x12\x12\n" +
+	"\x04wait\x18\n" +
+	" \x01(\bR\x04waitB\b\n" +
 	"\x06_asset\"\x93\x02\n" +
 	"\x14ListAccountsResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12-\n" +
