@@ -49,6 +49,8 @@ A later schedule still had two hedges: each silence of three quarters of the lon
 The second copies did shorten the very slowest commands where they cost nothing, as in the simulator. On a real starved host they take the processors that the first copies wait for.
 A leader that fails on such a host is also found later, after up to 60 ms.
 
+The factor is 1.5 again, since twice made a margin of 80 ms after two silences of 40, where the released test allows 60. The simulator's tests of starved hosts and hiccups pass with either. The table was not measured again.
+
 ## A bad moment on one link
 On separate machines the lead left the best seat twice when one link's round trip rose to 88 and 148 ms for a moment. We guessed that a hedge for a general stall
 had picked its leader from that instant's round trips, and made it keep a leader that still proposed. No schedule showed a difference, so that was taken out.

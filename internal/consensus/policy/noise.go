@@ -15,10 +15,10 @@ func (n *Noise) Note(t Timing, silence, now time.Duration) {
 	n.once.raise(silence, now, t.NoiseLife())
 }
 
-// Jitter is how late a healthy peer may be: twice the silence that it has lately repeated. No short timeout on that peer
+// Jitter is how late a healthy peer may be: half as much again as the silence that it has lately repeated. No short timeout on that peer
 // is shorter. On a starved host or a jittery link they would otherwise move the lead in circles, and send batches twice.
 func (t Timing) Jitter(peer Noise, now time.Duration) time.Duration {
-	return 2 * peer.twice.left(now, t.NoiseLife())
+	return peer.twice.left(now, t.NoiseLife()) * 3 / 2
 }
 
 // Margin is the silence or extra delay that is taken as a peer's fault. It grows with the quickest round trip

@@ -37,7 +37,7 @@ func TestOnlyARepeatedSilenceWidensTheMargin(t *testing.T) {
 	once := timing.Margin(timing.Jitter(noise, time.Second), 12*ms)
 	noise.Note(timing, 40*ms, 2*time.Second)
 	twice, later := timing.Margin(timing.Jitter(noise, 2*time.Second), 12*ms), timing.Margin(timing.Jitter(noise, 10*time.Second), 12*ms)
-	if once != timing.Silence || twice != 80*ms || later != timing.Silence {
+	if once != timing.Silence || twice != 60*ms || later != timing.Silence {
 		t.Errorf("the margin is %v after one silence, %v after two, and %v later", once, twice, later)
 	}
 }
