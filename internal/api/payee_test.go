@@ -62,8 +62,8 @@ func TestAPayeeReadsOfAnEntryOnlyWhatItsHistoryShows(t *testing.T) {
 	secret(alice, ledger.Mandate{Account: alices, Name: "carol", Limit: 50})
 	shown(carol, toBob) // Whoever sends a payment is a party to it.
 	secret(carol, ledger.Legs{toBob, toCarol})
-	secret(alice, ledger.Hold{From: alices, To: carols, Amount: 3, Timeout: time.Millisecond})
-	shown(alice, ledger.Hold{From: alices, To: bobs, Amount: 3, Timeout: time.Millisecond})
+	secret(alice, named("carol's", ledger.Hold{From: alices, To: carols, Amount: 3, Timeout: time.Millisecond}))
+	shown(alice, named("bob's", ledger.Hold{From: alices, To: bobs, Amount: 3, Timeout: time.Millisecond}))
 	c.Await(func() error {
 		if logtest.Must(alice.Balance(c.Context(), alices, client.Freshness{Barrier: true})).Held != 0 {
 			return errors.New("the holds have not expired")
