@@ -15,7 +15,7 @@ import (
 
 func TestOneStreamOfMovementsLastsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	r := startReleased(t, testprogram.Release5, testcluster.Options{Notaries: true})
+	r := startReleased(t, testprogram.Release5, testcluster.Options{})
 	r.run("open", "1", "--issuing")
 	r.run("open", "2")
 	next, stop := iter.Pull2(r.Client("admin").Movements(t.Context(), []uint64{2, 3}, 0))
