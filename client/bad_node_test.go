@@ -148,8 +148,8 @@ func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
 	testkit.Must(t, json.Unmarshal(logtest.Must(os.ReadFile(connection)), &saved))
 	saved["learners"], saved["voters"] = []string{stale.address}, []string{seated[0].Address}
 	testkit.Must(t, os.WriteFile(connection, logtest.Must(json.Marshal(saved)), 0o600))
-	testkit.Must(t, os.WriteFile(file, []byte(`{"open": {"account": 5}}`+"\n"), 0o600))
-	c.MustRun("bulk", file, "--batch", "first", "--timeout", "1m")
+	testkit.Must(t, os.WriteFile(file, []byte(`{"open": {"account": 5}, "reference": {"text": "R"}}`+"\n"), 0o600))
+	c.MustRun("bulk", file, "--batch", "first", "--total", "0", "--timeout", "1m")
 }
 
 func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {

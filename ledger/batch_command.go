@@ -16,7 +16,8 @@ import (
 // [BookedLinesQuery] and takes one line out of its file for each. No read is trusted, since the ledger begins a run
 // only for the right chain. docs/ledger.md has the rules.
 
-// BeginRun begins a run of a batch, and displaces any earlier run. It opens a batch that is new or closed.
+// BeginRun begins a run of a batch, and displaces any earlier run. From version 6 on a batch takes
+// no other file, and no run after a [CloseBatch]; and each of its lines needs a reference.
 type BeginRun struct {
 	// Batch is 1 to [MaxReference] bytes of text.
 	Batch string
@@ -57,6 +58,7 @@ type RunLine struct {
 
 // CloseBatch gives up the rest of a batch: it ends the run, and lets the ledger forget the list of booked lines
 // when it needs the room. The chain stays for good. A run that ends without a refusal closes its batch by itself.
+// From version 6 on it is final, and also closes a batch that has not begun.
 type CloseBatch struct{ Batch string }
 
 // LineName is what a batch knows a line by: its command and reference, without the payees and assets that it expects and whatever

@@ -39,8 +39,11 @@ func (b *book) inForce(x *batch, c BeginRun) BeginRun {
 	return c
 }
 
-// overruled says that a batch was stopped, or given another file, after a run was asked for.
+// overruled says that a batch was stopped, or given another file, after a run was asked for. From version 6 on a stop is final.
 func (b *book) overruled(x *batch, c BeginRun) bool {
+	if b.version >= 6 {
+		return x != nil && b.batchRow(x).u64(batchRunAt) == 0
+	}
 	return !b.runsFile(x, c.File) && c.Asked <= b.marksOf(x).u64(markDecidedAt)
 }
 
@@ -68,8 +71,11 @@ func (b *book) endRun(x *batch, decided uint64) {
 }
 
 // gap gives the newest entry that may hold a payment which should stop a batch's equal line, and which neither the
-// ledger nor the sender compares, or zero. The batch is nil if it is new.
+// ledger nor the sender compares, or zero. The batch is nil if it is new. From version 6 on a line's reference stops it.
 func (b *book) gap(n *name, x *batch, waived, compared uint64) uint64 {
+	if b.version >= 6 {
+		return 0
+	}
 	unnoted := b.forgotten(n)
 	if b.version >= 5 {
 		unnoted = max(unnoted, b.notesBegan())

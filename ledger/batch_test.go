@@ -110,9 +110,13 @@ func (r *run) send(want ledger.Code, lines ...ledger.Command) (last ledger.Resul
 
 // richBank has a million more in ann's account 10 and bob's 20.
 func richBank(t testing.TB, bounds map[string]uint64) *bank {
+	return richBankOf(t, ledger.New(issuer).Version(), bounds)
+}
+
+func richBankOf(t testing.TB, version uint64, bounds map[string]uint64) *bank {
 	b := newBankOf(t, 3, bounds)
 	b.want(ledger.OK, issuer, ledger.Legs{pay(1, 10, 1e6), pay(1, 20, 1e6)})
-	b.upgrade()
+	b.upgradeTo(version)
 	return b
 }
 
@@ -254,7 +258,7 @@ func TestAnotherOwnersPaymentStopsNothing(t *testing.T) {
 
 func TestAFileUnderAnotherNameNeedsAWaiverForGood(t *testing.T) {
 	t.Parallel()
-	b, file := richBank(t, map[string]uint64{"closed_lines": 64}), bills(1, 3)
+	b, file := richBankOf(t, 5, map[string]uint64{"closed_lines": 64}), bills(1, 3)
 	b.start(ledger.OK, "never sent", 0, file...)
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file...)
 	began := b.batch("ann", "feb").Began
@@ -275,7 +279,7 @@ func TestAFileUnderAnotherNameNeedsAWaiverForGood(t *testing.T) {
 
 func TestABatchDoesNotGoOnBlindlyOncePaymentsSinceAreForgotten(t *testing.T) {
 	t.Parallel()
-	b, file := richBank(t, map[string]uint64{"payments": 256}), bills(1, 2)
+	b, file := richBankOf(t, 5, map[string]uint64{"payments": 256}), bills(1, 2)
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file[0])
 	b.want(ledger.OK, "ann", file[1])
 	for amount := range int64(1000) {
@@ -292,7 +296,7 @@ func TestABatchDoesNotGoOnBlindlyOncePaymentsSinceAreForgotten(t *testing.T) {
 
 func TestOpenLinesAreBoundedUntilABatchIsClosed(t *testing.T) {
 	t.Parallel()
-	b, file := richBank(t, map[string]uint64{"open_lines": 512, "closed_lines": 64, "files": 3}), bills(1, 256)
+	b, file := richBankOf(t, 5, map[string]uint64{"open_lines": 512, "closed_lines": 64, "files": 3}), bills(1, 256)
 	b.start(ledger.Full, "feb", 0, bills(1, 257)...)
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file[:255]...)
 	b = b.restored()
@@ -317,7 +321,7 @@ func TestOpenLinesAreBoundedUntilABatchIsClosed(t *testing.T) {
 
 func TestBookedLinesAreListedInPagesWhateverTheirLegs(t *testing.T) {
 	t.Parallel()
-	b := richBank(t, nil)
+	b := richBankOf(t, 5, nil)
 	file := slices.Repeat([]ledger.Command{pay(10, 20, 1)}, ledger.MaxBookedLines+70)
 	file[3], file[64], file[65] = slices.Repeat(ledger.Legs{pay(10, 30, 1)}, 200), ledger.Note("part two"), ledger.Legs{pay(10, 30, 1), pay(10, 30, 2)}
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file...)
@@ -354,7 +358,7 @@ func TestVersion4EndsTheFilesOfVersion3AndKnowsTheirLines(t *testing.T) {
 	old := b.begin(1, 2, ledger.PayAgain)
 	old.send(ledger.OK, pay(10, 20, 1))
 
-	b.upgrade()
+	b.upgradeTo(5)
 	b = b.restored()
 	old.bank = b
 	old.send(ledger.Denied, pay(10, 20, 2))

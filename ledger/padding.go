@@ -8,7 +8,7 @@ import (
 	"tally/internal/references"
 )
 
-// A spreadsheet saves the reference 000417 as 417. They stay two references, but do not tell two equal payments apart.
+// A spreadsheet saves the reference 000417 as 417. They stay two references, but a batch does not take one for new beside the other.
 // A reference's key is a hash, so its other spellings must be tried. To keep those few, an owner's row among the payers
 // has a bit for each length of the padded numbers that it has booked.
 const maxPadded = 63
@@ -67,4 +67,23 @@ func (b *book) otherSpellings(s *references.Search, n *name, text string, line C
 		}
 	}
 	return found
+}
+
+// refuseRespelt stops a line whose number is booked with other leading zeros, whatever it pays and whatever is waived. It needs version 6.
+func (b *book) refuseRespelt(n *name, line Command) (result Result) {
+	if b.version < 6 {
+		return result
+	}
+	_, reference := Unwrap(line)
+	for _, s := range b.otherSpellings(&b.runs.search, n, reference.Text, line) {
+		result.Code, result.Entry = Overlap, max(result.Entry, s.entry)
+	}
+	if result.Code == OK {
+		return result
+	} else if _, _, booked := b.booking(b.referenceKey(n.text, reference.Text)); booked {
+		return Result{}
+	} else if result.Entry == 0 {
+		return Result{Code: TooOld}
+	}
+	return result
 }

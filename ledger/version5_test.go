@@ -12,7 +12,7 @@ import (
 
 func TestARunIsRefusedIfItsComparisonLeavesAGap(t *testing.T) {
 	t.Parallel()
-	b := richBank(t, map[string]uint64{"payments": 64})
+	b := richBankOf(t, 5, map[string]uint64{"payments": 64})
 	begin := ledger.BeginRun{Batch: "feb", Run: 1, Lines: 1}
 	b.want(ledger.Denied, "ann", begin) // Nothing before the upgrade is noted.
 	begin.Compared = b.step.Index
@@ -145,7 +145,7 @@ func TestASenderOfTheFifthReleaseWaivesNothingAfterTheSwitch(t *testing.T) {
 	b := newBankOf(t, 4, nil)
 	again := ledger.BeginRun{Batch: "feb", Run: 1, File: ledger.Digest{1}, Lines: 1, Waived: b.step.Index}
 	b.want(ledger.OK, "ann", again)
-	b.upgrade()
+	b.upgradeTo(5)
 	again.Run++
 	b.want(ledger.OK, "ann", again) // It resumes its batch.
 	b.want(ledger.OK, "ann", ledger.RunLine{Run: again.Run, Turn: 1, Command: pay(10, 20, 5)})

@@ -40,7 +40,7 @@ func (b *bank) moveInEveryWay(round string, opened uint64) uint64 {
 	})
 	file := filepath.Join(b.t.TempDir(), "batch.csv")
 	testkit.Must(b.t, os.WriteFile(file, []byte("from,to,amount,reference\n2,3,11,line"+round+"\n"), 0o600))
-	b.MustRun("bulk", file, "--batch", round, "--connection", b.UserDir("alice"))
+	b.MustRun("bulk", file, "--batch", round, "--total", "11", "--connection", b.UserDir("alice"))
 	return b.book("alice", ledger.Mandate{Account: alices, Name: "bob", Limit: 5})
 }
 

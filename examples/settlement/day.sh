@@ -24,7 +24,7 @@ as admin limit 103 5000.00
 
 # North pays from a spreadsheet. Running this line again would pay nothing twice.
 cp "$here/payments.csv" "$out"
-as north bulk "$out/payments.csv" --batch "north-$day" --decimals 2
+as north bulk "$out/payments.csv" --batch "north-$day" --total 1.639,90
 
 # West reserves funds for two deliveries. One arrives in part, and the other is called off.
 as west hold 203 201 1200.00 --asset USD --for 8h --payee north --reference BOND-1 --date $day
@@ -36,7 +36,7 @@ as west void BOND-2
 as south return 102 INV-1001 50.00 --submitter north
 
 # The netting cycle moves far more than any member holds. Only the net positions need funds.
-as admin legs "$here/cycle.csv" --decimals 2 --reference CYCLE-1 --date $day
+as admin legs "$here/cycle.csv" --total 2857500.00 --reference CYCLE-1 --date $day
 
 # Each member exports its statements. Anyone with the genesis file can check them.
 n=0

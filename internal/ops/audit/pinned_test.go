@@ -95,12 +95,12 @@ func settle(c *testcluster.Cluster, at func(name string) string) {
 	referenced("posted", "hold", "11", "13", "100", "--for", "72h")
 	c.MustRun("post", "posted", "60", "--by-reference")
 	referenced("held", "hold", "12", "13", "40", "--for", "72h")
-	logtest.Must(0, os.WriteFile(at("cycle.csv"), []byte("from,to,amount\n11,12,5000\n12,13,5010\n13,11,4990\n"), 0o600))
-	referenced("cycle", "legs", at("cycle.csv"))
-	logtest.Must(0, os.WriteFile(at("file.csv"), []byte("from,to,amount\n13,11,3\n13,12,4\n"), 0o600))
-	c.MustRun("bulk", at("file.csv"), "--batch", "file")
-	logtest.Must(0, os.WriteFile(at("open.csv"), []byte("from,to,amount\n13,11,1\n13,99,2\n"), 0o600))
-	c.MustFail(4, []string{"bulk", at("open.csv"), "--batch", "open"}, "1 booked", "1 refused")
+	logtest.Must(0, os.WriteFile(at("cycle.csv"), []byte("from,to,amount\n11,12,5000\n12,13,5010\n13,11,4990\nTotal,,15000\n"), 0o600))
+	referenced("cycle", "legs", at("cycle.csv"), "--decimals", "0")
+	logtest.Must(0, os.WriteFile(at("file.csv"), []byte("from,to,amount,reference\n13,11,3,A\n13,12,4,B\nTotal,,7\n"), 0o600))
+	c.MustRun("bulk", at("file.csv"), "--batch", "file", "--decimals", "0")
+	logtest.Must(0, os.WriteFile(at("open.csv"), []byte("from,to,amount,reference\n13,11,1,C\n13,99,2,D\nTotal,,3\n"), 0o600))
+	c.MustFail(4, []string{"bulk", at("open.csv"), "--batch", "open", "--decimals", "0"}, "1 booked", "1 refused")
 	c.MustRun("statement", "12", "--output", at("receipts-as-a-statement.json"))
 }
 

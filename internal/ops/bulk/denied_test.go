@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,7 +45,8 @@ func (h *slowHost) SubmitAsync(ctx context.Context, c client.Command, done func(
 	if h.sent++; h.sent != 3 {
 		return h.world.SubmitAsync(ctx, c, done)
 	}
-	step := machine.Step{Time: h.now.UnixMilli(), IDTime: c.ID.Time()}
+	step := machine.Step{Index: uint64(len(h.log)), Time: h.now.UnixMilli(), IDTime: c.ID.Time()}
+	h.log = append(h.log, c.Data)
 	done(client.Receipt{Result: h.ledger.Deny(&step, user, c.Data), Certificate: &verify.Certificate{Tail: verify.Tail{Time: step.Time}}}, nil)
 	return nil
 }
@@ -67,24 +67,17 @@ func TestARunGoesOnAfterALineThatTheLedgerNeverGot(t *testing.T) {
 	t.Parallel()
 	for nth := 1; nth <= 3; nth++ {
 		w := newWorld(t, newest)
-		w.want(through(&inDoubt{world: w, nth: nth}, w.job("may", "1,2,1 1,2,2")), "ok, 2 booked, 0 before, 0 refused")
+		w.want(through(&inDoubt{world: w, nth: nth}, w.job("may", "1,2,1,A 1,2,2,B")), "ok, 2 booked, 0 before, 0 refused")
 		w.wantPaid(2, 3)
 	}
 }
 
-func TestALineThatItsOwnRefusalDisplacesStopsNoLaterOne(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, newest)
+func TestARefusedLineIsPaidByTheNextRunOnASlowClock(t *testing.T) {
+	w := start(t)
 	w.idsBehind = 20 * time.Second
-	rows := ""
-	for i := range 2 * maxStandstills {
-		rows += fmt.Sprintf("2,3,1,INV-%d ", i)
-	}
+	rows := numbered("2,3,1", 2*maxStandstills)
 	w.want(w.job("may", rows), "ok, 0 booked, 0 before, 10 refused", ledger.Overdraft.String())
 	w.must(pay(1, 2, 100))
-	w.want(w.job("may", rows+"2,4,5"), "ok, 1 booked, 0 before, 10 refused", ledger.Displaced.String())
-	w.pass(w.idsBehind)
-	w.want(w.job("may", rows+"2,4,5"), "ok, 11 booked, 0 before, 0 refused")
+	w.want(w.job("may", rows), "ok, 10 booked, 0 before, 0 refused")
 	w.wantPaid(3, 10)
-	w.wantPaid(4, 5)
 }

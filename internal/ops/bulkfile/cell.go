@@ -2,13 +2,13 @@ package bulkfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"tally/internal/api/ledgerfields"
 )
@@ -27,13 +27,6 @@ var numberForms = map[string]*regexp.Regexp{
 func notDigit(r rune) bool { return r < '0' || r > '9' }
 
 func isDigits(text string) bool { return text != "" && !strings.ContainsFunc(text, notDigit) }
-
-func (f Format) decimals() int {
-	if f.Decimals == nil {
-		return 0
-	}
-	return *f.Decimals
-}
 
 func (f Format) readings(text string) (found []reading) {
 	if isDigits(text) {
@@ -80,34 +73,15 @@ func (f Format) whole(cell string, bits int) (uint64, error) {
 	return n, nil
 }
 
-func withoutCurrency(cell string) string {
-	return strings.TrimFunc(cell, func(r rune) bool { return notDigit(r) && unicode.In(r, unicode.Sc, unicode.Zs) })
-}
-
-// smallUnits are the currency signs of cents, mills and pfennigs.
-const smallUnits = "¢￠₥₰"
-
-// amount reads an amount, and gives it in the ledger's unit.
-func (f Format) amount(cell string) (int64, error) {
-	bare := withoutCurrency(cell)
-	if bare != cell && strings.ContainsAny(cell, smallUnits) {
-		return 0, fmt.Errorf("%.64q has the sign of a small unit; write it in the unit of the other amounts", cell)
-	}
-	r, err := onlyReading(cell, f.readings(bare))
-	if err != nil {
-		return 0, err
-	}
-	decimals := f.decimals()
-	if f.Decimals == nil && (r.fraction != "" || bare != cell) {
-		return 0, fmt.Errorf("%q could be in the ledger's smallest unit or in a larger one; if 1.00 is 100 of the smallest, add --decimals 2, and if it is 1, --decimals 0", cell)
-	}
+// in gives a number in the unit of its last decimal place.
+func (r reading) in(decimals int) (int64, error) {
 	fraction := strings.TrimRight(r.fraction, "0")
 	if len(fraction) > decimals {
-		return 0, fmt.Errorf("%q has more than %d decimal places, and no amount is rounded", cell, decimals)
+		return 0, fmt.Errorf("has more than %d decimal places, and no amount is rounded", decimals)
 	}
 	amount, err := strconv.ParseInt(r.whole+fraction+strings.Repeat("0", decimals-len(fraction)), 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("%.64q is too large", cell)
+		return 0, errors.New("is too large")
 	}
 	return amount, nil
 }

@@ -5,6 +5,7 @@ package bulkfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -29,16 +30,20 @@ const (
 
 // Format settles what a file leaves open. With the zero value, whatever could be read in two ways is refused.
 type Format struct {
-	// Decimals, unless it is nil, says that amounts are in a larger unit than the ledger's, with so many decimal places.
+	// Decimals, unless it is nil, says how many decimal places amounts have. Otherwise they have their asset's.
 	Decimals *int
 	// DecimalMark is "." or ",", and DateOrder "dmy" or "mdy".
 	DecimalMark, DateOrder string
 	// Ignore names columns that are no part of the commands.
 	Ignore []string
-	// Total, unless it is empty, is what the amounts must add up to, written as they are.
+	// Total is what the amounts must add up to, written as they are. It may be empty if the file ends with its own.
 	Total string
-	// Legs says that the whole file is one command, so that every row is a leg.
-	Legs bool
+	// Assets may be nil for a file that will not be paid. Its currencies are then not checked.
+	Assets Assets
+	// NeedsReferences has a file that lacks both its total and a reference refused for both at once.
+	NeedsReferences bool
+	// KeepText lets the file be copied.
+	KeepText bool
 }
 
 // Line is one command of a file. Its bytes are the file's, and must not be changed.
@@ -60,6 +65,13 @@ func (l Line) Command() ledger.Command {
 // File is at least one command, each of which the ledger could book. No two have one reference.
 type File struct {
 	Name string
+	// Unreferenced is the row of the first line with no reference, or zero. Misspelt names the first whose reference may be another spelling of a paid one.
+	// Neither stops the reading, since an earlier release may have paid such lines.
+	Unreferenced int
+	Misspelt     error
+
+	format Format
+	source source
 
 	// Lines lie end to end in large blocks. As slices of their own they took twice the memory.
 	blocks [][]byte
@@ -114,8 +126,8 @@ func Load(path string, format Format) (*File, error) {
 // Read reads a whole file. Its errors begin with the name.
 func Read(name string, text io.Reader, format Format) (*File, error) {
 	limited := &io.LimitedReader{R: text, N: maxBytes + 1}
-	b := &builder{File: &File{Name: name}, references: map[[16]byte]uint32{}}
-	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10), format)
+	b := &builder{File: &File{Name: name, format: format}, references: map[[16]byte]uint32{}}
+	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10))
 	switch {
 	case limited.N == 0:
 		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", name, int64(maxBytes))
@@ -152,11 +164,13 @@ func (l *lineEnds) Read(p []byte) (int, error) {
 // builder is a file that is being read.
 type builder struct {
 	*File
-	control
+	sum        sum
+	totaled    bool                // its own total has matched
+	showsUnit  bool                // an amount has decimal places or a currency
 	references map[[16]byte]uint32 // the row of each, by its hash
 }
 
-func (b *builder) read(in *bufio.Reader, format Format) (err error) {
+func (b *builder) read(in *bufio.Reader) error {
 	start, err := in.Peek(in.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -164,20 +178,12 @@ func (b *builder) read(in *bufio.Reader, format Format) (err error) {
 	switch text := bytes.TrimSpace(start); {
 	case bytes.HasPrefix(text, []byte("PK\x03\x04")), bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")):
 		return errors.New("is a workbook; save its sheet as CSV")
-	case bytes.HasPrefix(text, []byte("{")) && format.decimals() != 0:
+	case bytes.HasPrefix(text, []byte("{")) && b.format.places(unit{}) != 0:
 		return errors.New("is JSON Lines, whose amounts are always in the ledger's smallest unit; --decimals is for CSV")
 	case len(text) == 0 || text[0] == '{' || text[0] == '[':
-		err = readJSONLines(in, b)
-	default:
-		err = readCSV(in, start, format, b)
+		return readJSONLines(in, b)
 	}
-	switch {
-	case err != nil:
-		return err
-	case b.Len() == 0:
-		return errors.New("holds no command")
-	}
-	return b.settle(format)
+	return readCSV(in, start, b)
 }
 
 // lineError is nil if err is.
@@ -198,12 +204,17 @@ type checked struct {
 	plain     ledger.Command
 	reference string
 	key       [16]byte // the reference's hash
+	twinKey   [16]byte // that of the reference without its leading zeros, if it is a number
+	misspelt  error
 	err       error
 }
 
 func check(m *tallyv1.LedgerCommand) checked {
 	if m.GetId() != "" {
 		return checked{err: errID}
+	}
+	if m.GetAfter() != 0 {
+		return checked{err: errors.New("a line takes no after, since each run tries a refused line again")}
 	}
 	if m.GetReadIn() != "" {
 		return checked{err: errors.New("a line takes no read_in; give --read-in for the whole file")}
@@ -224,7 +235,14 @@ func check(m *tallyv1.LedgerCommand) checked {
 	}
 	plain, reference := ledger.Unwrap(command)
 	key := sha256.Sum256([]byte(reference.Text))
-	return checked{data, m.GetMemo(), plain, reference.Text, [16]byte(key[:]), err}
+	c := checked{data: data, memo: m.GetMemo(), plain: plain, reference: reference.Text, key: [16]byte(key[:]), err: err}
+	if isDigits(c.reference) {
+		key = sha256.Sum256([]byte("\n" + ledger.Unpadded(c.reference)))
+		c.twinKey = [16]byte(key[:])
+	} else if c.reference != "" {
+		c.misspelt = checkSpelling(c.reference)
+	}
+	return c
 }
 
 // add's error names the line.
@@ -236,10 +254,17 @@ func (b *builder) add(row int, c checked) error {
 		return lineError(row, fmt.Errorf("a file holds at most %d commands; split it", maxLines))
 	case used:
 		return lineError(row, fmt.Errorf("line %d has the reference %q too, and only one of the two could be booked", first, c.reference))
-	case c.reference != "":
+	case c.reference == "":
+		b.Unreferenced = cmp.Or(b.Unreferenced, row)
+	default:
 		b.references[c.key] = uint32(row)
 	}
-	b.count(c.plain)
+	if first, used := b.references[c.twinKey]; used {
+		b.Misspelt = cmp.Or(b.Misspelt, lineError(row, fmt.Errorf("line %d has the same reference but for leading zeros, which a spreadsheet drops; if both are owed, give one another reference", first)))
+	} else if c.twinKey != [16]byte{} {
+		b.references[c.twinKey] = uint32(row)
+	}
+	b.Misspelt = cmp.Or(b.Misspelt, lineError(row, c.misspelt))
 	b.append(row, c.data, c.memo)
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
+	"tally/ledger"
 )
 
 // maxLine leaves room for the largest command with every byte escaped.
@@ -28,6 +29,7 @@ func validText(text string) bool { return !strings.ContainsRune(text, utf8.RuneE
 type jsonLine struct {
 	number  int
 	text    []byte
+	total   string
 	command checked
 }
 
@@ -48,13 +50,49 @@ func readJSONLines(in io.Reader, b *builder) error {
 	}
 	decode := func(lines []jsonLine) {
 		for i, l := range lines {
+			if lines[i].total = totalOf(l.text); lines[i].total != "" {
+				continue
+			}
 			m, err := parseJSONLine(l.text)
 			if lines[i].command.err = err; err == nil {
 				lines[i].command = check(m)
 			}
 		}
 	}
-	return decodeAhead(next, decode, func(l *jsonLine) error { return b.add(l.number, l.command) })
+	take := func(l *jsonLine) error {
+		if b.totaled {
+			return lineError(l.number, errBelowTotal)
+		} else if l.total != "" {
+			return b.takeTotal(l.number, l.total)
+		}
+		legs, _ := l.command.plain.(ledger.Legs)
+		amounts := []int64{amountOf(l.command.plain)}
+		for _, leg := range legs {
+			amounts = append(amounts, leg.Amount)
+		}
+		for _, amount := range amounts {
+			b.sum.add(amount, 0)
+			b.keep(record{place: b.Len(), text: l.text, amount: amount})
+		}
+		return b.add(l.number, l.command)
+	}
+	if err := decodeAhead(next, decode, take); err != nil {
+		return err
+	}
+	return b.settle(`a line such as {"total": 1250}`)
+}
+
+var totalLine = regexp.MustCompile(`^\{\s*"total"\s*:\s*(?:(\d+)|"(\d+)")\s*\}$`)
+
+// totalOf is empty unless a line is a control total.
+func totalOf(text []byte) string {
+	if !bytes.Contains(text, []byte(`"total"`)) {
+		return ""
+	}
+	if found := totalLine.FindSubmatch(text); found != nil {
+		return string(found[1]) + string(found[2])
+	}
+	return ""
 }
 
 // noCount finds a count of zero, which protobuf cannot tell from none.

@@ -2,22 +2,51 @@ package bulkfile
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
+
+// A reference that is spelt in two ways pays its bill twice. This file refuses the spellings that programs make of one.
+
+// ErrNoReference means that nothing would keep a line from being paid twice.
+var ErrNoReference = errors.New("has no reference")
+
+// checkSpelling allows no mark at either end, where exports put their guards against spreadsheets, and nothing that cannot be seen.
+func checkSpelling(text string) error {
+	first, _ := utf8.DecodeRuneInString(text)
+	last, _ := utf8.DecodeLastRuneInString(text)
+	numbered := first == '#' && len(text) > 1 && !notDigit(rune(text[1])) // as in #1042, and not in #N/A
+	if (isWordy(first) || numbered) && (isWordy(last) || last == ')') && !strings.ContainsFunc(text, isUnseen) && !strings.Contains(text, "  ") && norm.NFC.IsNormalString(text) {
+		return nil
+	}
+	return fmt.Errorf("its reference is %+q, and a reference begins and ends with a letter or digit, and has only visible characters and single spaces; "+
+		"a spreadsheet's guard, such as ' or =\"...\", would make a paid bill look new, so take it out", text)
+}
+
+func isWordy(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) || unicode.IsMark(r) }
+
+func isUnseen(r rune) bool {
+	return !unicode.IsPrint(r) || r >= utf8.RuneSelf && unicode.In(r, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
+}
 
 var (
 	// rounded is what a spreadsheet makes of a long number. Different references would then look the same.
 	rounded = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d+$`)
-	// altered is what it makes of another number, or of a formula that fails. A paid reference would then look new.
-	altered = regexp.MustCompile(`^(\d+[.,]0+|'\d+|#N/A|#(REF|VALUE|NUM|NULL|DIV/0)!|#NAME\?)$`)
+	// altered is what it makes of another number. A paid reference would then look new.
+	altered = regexp.MustCompile(`^\d+[.,]0+$`)
 )
 
-func (t *table) checkReferences(r *row) error {
+// checkNumbers refuses references that a spreadsheet has taken for numbers.
+func (t *table) checkNumbers(r *row) error {
 	for i, cell := range r.cells {
 		switch column := t.columns[i]; {
-		case !strings.HasSuffix(column, "reference") || !strings.ContainsAny(cell, "+.,'#"):
+		case !strings.HasSuffix(column, "reference") || !strings.ContainsAny(cell, "+.,"):
 		case rounded.MatchString(cell):
 			return fmt.Errorf("%s: the spreadsheet has rounded it to %s; format the column as text, and enter it again", column, cell)
 		case altered.MatchString(cell) && !bytes.Contains(r.text, []byte(`"`+cell+`"`)):

@@ -11,7 +11,7 @@ import (
 )
 
 func (a *app) batchCommand() *cobra.Command {
-	return parent("batch", "List or close your unfinished batches", a.batchListCommand(), a.batchCloseCommand())
+	return parent("batch", "Prepare a file for tally bulk, and list or close your unfinished batches", a.batchReferencesCommand(), a.batchListCommand(), a.batchUnpaidCommand(), a.batchCloseCommand())
 }
 
 type openBatch struct {
@@ -69,7 +69,7 @@ func (a *app) batchCloseCommand() *cobra.Command {
 		Use:   "close NAME",
 		Short: "Give up the rest of a batch",
 		Long: `Give up the lines of a batch that are not booked, so that it no longer counts against your bounds.
-Its name stays taken, and its paid lines are never paid again under it. A tally bulk with that name opens it again.`,
+A close is final, and stops every sender of that name, even one that has not begun. Send what is still owed under a new name.`,
 		Example: "  tally batch close payroll-2027-02",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

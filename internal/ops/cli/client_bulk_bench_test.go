@@ -26,15 +26,15 @@ var bulkLines = flag.Int("bulk-lines", 1_000_000, "the lines of the file in Benc
 // To move the lead, the leader is frozen for 300 ms in every second.
 func BenchmarkBulk(b *testing.B) {
 	for _, c := range []struct {
-		name               string
-		references, moving bool
-	}{{"plain", false, false}, {"references", true, false}, {"moving-lead", true, true}} {
+		name   string
+		moving bool
+	}{{"references", false}, {"moving-lead", true}} {
 		b.Run(c.name, func(b *testing.B) {
 			cluster := testcluster.Start(b, testcluster.Options{})
 			cluster.MustRun("open", "1", "--issuing")
 			cluster.MustRun("open", "1000", "--count", "100000")
 			sender := exec.CommandContext(b.Context(), logtest.Must(os.Executable()),
-				"bulk", writePayroll(b, c.references), "--batch", "may", "--decimals", "2", "--connection", cluster.UserDir("admin"))
+				"bulk", writePayroll(b), "--batch", "may", "--decimals", "2", "--connection", cluster.UserDir("admin"))
 			sender.Args[0], sender.Stderr = "tally", os.Stderr
 			began, ended, moves := time.Now(), make(chan error, 1), 0
 			testkit.Must(b, sender.Start())
@@ -65,18 +65,18 @@ func BenchmarkBulk(b *testing.B) {
 }
 
 // writePayroll has a few payees that are far busier than the rest. It streams, since a child's peak of memory starts at its parent's.
-func writePayroll(b *testing.B, references bool) string {
+func writePayroll(b *testing.B) string {
 	file := logtest.Must(os.Create(filepath.Join(b.TempDir(), "pay.csv")))
 	text, random := bufio.NewWriter(file), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	payees := rand.NewZipf(random, 1.1, 10, 99_999)
 	fmt.Fprintln(text, "from,to,amount,reference,date,memo")
+	today, total := time.Now().UTC().Format(time.DateOnly), 0
 	for i := range *bulkLines {
-		reference := ","
-		if references {
-			reference = fmt.Sprintf("E2E-%09d,%s", i, time.Now().UTC().Format(time.DateOnly))
-		}
-		fmt.Fprintf(text, "1,%d,%d.%02d,%s,invoice %d\n", 1000+payees.Uint64(), 1+random.IntN(5000), random.IntN(100), reference, i)
+		cents := 100 + random.IntN(500_000)
+		total += cents
+		fmt.Fprintf(text, "1,%d,%d.%02d,E2E-%09d,%s,invoice %d\n", 1000+payees.Uint64(), cents/100, cents%100, i, today, i)
 	}
+	fmt.Fprintf(text, "Total,,%d.%02d\n", total/100, total%100)
 	testkit.Must(b, errors.Join(text.Flush(), file.Close()))
 	return file.Name()
 }

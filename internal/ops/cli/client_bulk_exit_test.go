@@ -11,7 +11,7 @@ import (
 )
 
 func TestAFileWhoseNewIDsHaveExpiredFailsAndNamesTheClock(t *testing.T) {
-	err := bulkExit(bulk.Summary{}, false, fmt.Errorf("%w; %w", client.ErrNotFound, client.ErrExpired), nil)
+	err := bulkExit(bulk.Summary{}, fmt.Errorf("%w; %w", client.ErrNotFound, client.ErrExpired), nil)
 	if exit, coded := errors.AsType[exitError](clientExit(err)); coded || !strings.Contains(fmt.Sprint(err), "clock") {
 		t.Errorf("exit code %d: %v", exit.code, err)
 	}

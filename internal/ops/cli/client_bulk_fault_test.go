@@ -32,17 +32,17 @@ func TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash(t *testing.T) {
 	s := startSession(t, testcluster.Options{NoNotaries: true})
 	const pairs = 20_000
 	text := transferLine(9, 1, 1) + payments(pairs)
-	first := s.sender(s.write("payments", text), "may")
+	first := s.sender(s.writePayable("payments", text), "may")
 	s.during(func() { testkit.Must(t, first.Process.Signal(os.Interrupt)) }, first)
 	if code := exitCode(first); code != 3 && code != 4 {
 		t.Errorf("an interrupted run exits %d", code)
 	}
 	// Copies stand for other machines.
-	one, other := s.sender(s.write("copy", text), "may"), s.sender(s.write("rival", text), "may")
+	one, other := s.sender(s.writePayable("copy", text), "may"), s.sender(s.writePayable("rival", text), "may")
 	s.during(s.Voters[0].Kill, one, other)
 	t.Logf("the rivals exit %d and %d", exitCode(one), exitCode(other))
 	var summary bulk.Summary
-	out := s.Run("bulk", s.write("payments", text), "--batch", "may", "--json")
+	out := s.Run("bulk", s.writePayable("payments", text), "--batch", "may", "--json")
 	err := json.Unmarshal([]byte(out.Stdout), &summary)
 	if err != nil || out.Code != 4 || summary.Booked != 2+2*pairs || len(summary.Refused) != 1 || summary.Refused[0].Line != 1 {
 		t.Errorf("exit code %d with %+v: %v %s", out.Code, summary, err, out.Stderr)
@@ -56,24 +56,23 @@ func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing
 	s.MustRun("open", "2", "--count", fmt.Sprint(payees))
 	random, owed := rand.New(rand.NewPCG(1, 2)), map[int]int{}
 	var rows []string
-	addBills := func(count int) { // Half have references, and most of the others equal another line.
+	total := 777
+	addBills := func(count int) { // Most equal another line but for their references.
 		for range count {
-			payee, amount, reference := 2+random.IntN(payees), 1+random.IntN(500), ""
-			if random.IntN(2) == 0 {
-				reference = fmt.Sprintf("%06d", len(rows))
-			}
-			rows, owed[payee] = append(rows, fmt.Sprintf("1,%d,\"%d\",%s\n", payee, amount, reference)), owed[payee]+amount
+			payee, amount := 2+random.IntN(payees), 1+random.IntN(500)
+			rows, owed[payee], total = append(rows, fmt.Sprintf("1,%d,\"%d\",%06d\n", payee, amount, len(rows))), owed[payee]+amount, total+amount
 		}
 	}
 	save := func(name string) string {
 		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
-		return s.write(name, "from,to,amount,reference\n"+strings.Join(rows, ""))
+		return s.write(name, fmt.Sprintf("from,to,amount,reference\n%sTotal,,%d\n", strings.Join(rows, ""), total))
 	}
 	addBills(20_000)
-	rows = append(rows, "1,999,777,\n")
+	rows = append(rows, "1,999,777,X\n")
 	for round, voter := range slices.Concat(s.Voters, s.Voters[:1]) {
 		addBills(2000)
-		one, other := s.sender(save("one"), "may"), s.sender(save("other"), "may")
+		batch := fmt.Sprint("may-", round)
+		one, other := s.sender(save("one"), batch), s.sender(save("other"), batch)
 		fault, mend := voter.Pause, voter.Resume
 		if round%2 == 0 {
 			fault, mend = voter.Kill, func() { voter.Start(); voter.AwaitReady() }
@@ -83,18 +82,17 @@ func TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce(t *testing
 		testkit.Must(t, errors.Join(one.Process.Kill(), other.Process.Kill()))
 		mend()
 		t.Logf("the senders exit %d and %d", exitCode(one), exitCode(other))
-		s.want(4, "nothing was sent", "bulk", save("doubled"), "--batch", "may-again")
+		s.want(4, "is another file's", "bulk", s.write("resaved", strings.ReplaceAll(s.read(save("pay")), ",0", ",")), "--batch", batch)
 	}
-	resaved := strings.ReplaceAll(s.read(save("pay")), ",0", ",")
-	s.want(4, "now reads", "bulk", s.write("resaved", resaved), "--batch", "may")
 
-	rows[slices.Index(rows, "1,999,777,\n")], owed[3] = "1,3,777,\n", owed[3]+777
-	one, other := s.sender(save("one"), "may"), s.sender(save("other"), "may")
-	testkit.Must(t, errors.Join(one.Start(), other.Start()))
-	if a, b := one.Wait(), other.Wait(); a != nil && b != nil {
-		t.Errorf("neither sender says that it has finished: %v, %v", a, b)
+	// The earlier batches are still open, and the third sender doubles the file under another name.
+	rows[slices.Index(rows, "1,999,777,X\n")], owed[3] = "1,3,777,X\n", owed[3]+777
+	one, other, double := s.sender(save("one"), "may"), s.sender(save("other"), "may"), s.sender(save("doubled"), "may-again")
+	testkit.Must(t, errors.Join(one.Start(), other.Start(), double.Start()))
+	if a, b, c := one.Wait(), other.Wait(), double.Wait(); a != nil && b != nil && c != nil {
+		t.Errorf("no sender says that it has finished: %v, %v, %v", a, b, c)
 	}
-	s.want(4, fmt.Sprint(len(rows), " booked, 0 booked before, 0 refused"), "bulk", save("pay"), "--batch", "may")
+	s.want(4, fmt.Sprintf("0 booked, %d booked before, 0 refused", len(rows)), "bulk", save("pay"), "--batch", "may-last")
 	for payee, amount := range owed {
 		s.wantBalance(payee, amount)
 	}
@@ -115,7 +113,7 @@ func (s session) awaitIDsForgotten() {
 // interruptAndPrune kills a file's sender, and has the voters forget its ids and drop its entries.
 func interruptAndPrune(t *testing.T, pairs int) (_ session, path string) {
 	s := startSession(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
-	path = s.write("payments", payments(pairs))
+	path = s.writePayable("payments", payments(pairs))
 	s.killDuring(s.sender(path, "may"))
 	s.awaitIDsForgotten()
 	s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...)
@@ -165,19 +163,14 @@ func TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost(t *testing.T) {
 	s.wantBalance(2, pairs)
 }
 
-func TestAnIndexFromBeforeASuccessorCoversNoneOfItsOwnPayments(t *testing.T) {
+func TestAStatementUpToAnIndexFromBeforeASuccessorSaysSo(t *testing.T) {
 	s := startSession(t, testcluster.Options{NoNotaries: true})
 	s.MustRun("open", "2")
 	ancestor := s.Genesis.ID().String()
 	s.stopCaughtUp(s.Voters[0])
 	s.succeed()
 	past := s.next(s.field("index", "transfer", "1", "2", "5"))
-	bulk := []string{"bulk", s.write("bill", transferLine(1, 2, 5)), "--batch", "may", "--waive-before", past}
-	s.want(2, "--read-in", bulk...)
-	s.want(2, "--read-in", append(bulk, "--read-in", ancestor)...)
-	s.wantBalance(2, 5)
 	if out := s.Run("statement", "2", "--until", past, "--read-in", ancestor); !strings.Contains(out.Stderr, "past what this successor has inherited") {
 		t.Errorf("a statement up to that index: %+v", out)
 	}
-	s.want(0, "1 booked", append(bulk, "--read-in", s.Genesis.ID().String())...)
 }

@@ -76,7 +76,7 @@ func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
 		line.heard, line.silence = time.Now(), 0 // A stall before the job excuses nothing.
 		line.mu.Unlock()
 	}
-	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(text), bulkfile.Format{})), Batch: "may", Patience: patience}
+	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(payable(text)), bulkfile.Format{})), Batch: "may", Patience: patience}
 	summary, err := job.Run(s.Context())
 	if err != nil || summary.Booked != summary.Commands {
 		t.Errorf("%d of %d lines are booked, and the longest silence was %v: %v", summary.Booked, summary.Commands, line.hear(), err)
@@ -99,24 +99,12 @@ func TestAFileGoesOnWhileOneResponseIsArriving(t *testing.T) {
 	s.wantPaidSlowly(100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
 }
 
-func TestAFileWaitsForHistoriesThatAreStillArriving(t *testing.T) {
-	testkit.Slow(t)
-	s := startSession(t, testcluster.Options{ThirdRules: true})
-	s.MustRun("open", "100", "--count", "8", "--amount", "1000", "--from", "1")
-	s.MustRun("upgrade", "finish")
-	var fees strings.Builder
-	for account := range uint64(8) {
-		fees.WriteString(transferLine(100+account, 1, 1))
-	}
-	s.MustRun("bulk", s.write("past", strings.Repeat(fees.String(), 330)), "--batch", "past")
-	s.wantPaidSlowly(8*time.Microsecond, 5*time.Second, strings.ReplaceAll(fees.String(), `"amount": 1`, `"amount": 7`))
-}
-
 func TestAFileWaitsForAListOfPaidLinesThatIsStillArriving(t *testing.T) {
 	testkit.Slow(t)
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	paid := strings.Repeat(transferLine(1, 2, 1), 8000)
-	s.MustRun("bulk", s.write("first", paid), "--batch", "may")
-	s.wantPaidSlowly(36*time.Microsecond, 5*time.Second, transferLine(1, 2, 7)+paid)
+	text := transferLine(1, 3, 7) + strings.Repeat(transferLine(1, 2, 1), 8000)
+	s.want(4, "1 refused", "bulk", s.writePayable("first", text), "--batch", "may")
+	s.MustRun("open", "3")
+	s.wantPaidSlowly(36*time.Microsecond, 5*time.Second, text)
 }

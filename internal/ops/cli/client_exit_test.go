@@ -142,7 +142,7 @@ func (w *firstWrite) Write(b []byte) (int, error) {
 func TestAFlagIsNotTakenForTheValueOfTheOneBefore(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	file := s.write("pay", transferLine(1, 2, 100))
+	file := s.writePayable("pay", transferLine(1, 2, 100))
 	for _, args := range [][]string{
 		{"bulk", file, "--batch", "--dry-run"},
 		{"transfer", "1", "2", "100", "--memo", "--id=" + client.NewID().String()},

@@ -23,7 +23,7 @@ func TestAFileThatIsPaidIntoAClosedPipeExitsAsSaved(t *testing.T) {
 	testkit.Must(t, err)
 	testkit.Must(t, reader.Close())
 	defer writer.Close()
-	run := s.sender(s.write("pay", transferLine(1, 2, 5)), "may")
+	run := s.sender(s.writePayable("pay", transferLine(1, 2, 5)), "may")
 	run.Stdout = writer
 	if err := run.Run(); run.ProcessState.ExitCode() != 8 {
 		t.Errorf("it ended with %v", err)

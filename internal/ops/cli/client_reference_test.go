@@ -22,7 +22,7 @@ func TestAReferenceIsRememberedForNinetyDaysAtAnyRate(t *testing.T) {
 	for n := range 400 {
 		fmt.Fprintf(&flood, `{"opaque": "", "reference": {"text": "flood %d", "date": %q}}`+"\n", n, second(n+1))
 	}
-	s.want(0, "400 booked", "bulk", s.write("flood", flood.String()), "--batch", "flood")
+	s.want(0, "400 booked", "bulk", s.writePayable("flood", flood.String()), "--batch", "flood")
 	if out := s.Run(append(pay, "--json")...); !strings.Contains(out.Stdout+out.Stderr, "duplicate") {
 		t.Errorf("a reference of ten minutes ago is forgotten: %+v", out)
 	}

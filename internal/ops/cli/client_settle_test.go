@@ -39,7 +39,7 @@ func TestHoldsAndPaymentsAreNamedByTheirReferences(t *testing.T) {
 func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	s.MustRun("bulk", s.write("pay", transferLine(1, 2, 5)), "--batch", "may")
+	s.MustRun("bulk", s.writePayable("pay", transferLine(1, 2, 5)), "--batch", "may")
 	open := client.NewCommand(ledger.Open{Account: 1 << 63}.Encode(), []byte(strings.Repeat("m", 41)))
 	receipt := logtest.Must(s.Client("admin").Submit(s.Context(), open))
 	if code := logtest.Must(ledger.ParseResult(receipt.Result)).Code; code != ledger.OK {

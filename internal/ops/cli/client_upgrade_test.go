@@ -18,7 +18,7 @@ func startUnswitched(t *testing.T) session {
 func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	s := startUnswitched(t)
 	s.MustRun("open", "1", "--issuing")
-	s.want(1, "previous release", "bulk", s.write("old", payments(20)), "--batch", "old")
+	s.want(1, "previous release", "bulk", s.writePayable("old", payments(20)), "--batch", "old")
 	s.MustRun("open", "2", "--amount", "20", "--from", "1")
 	before := s.field("index", "transfer", "1", "2", "100")
 	s.want(4, "upgrade finish", "transfer", "1", "2", "1", "--reference", "R", "--date", "2025-01-01")
@@ -44,7 +44,7 @@ func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	s.want(1, "no time of their own", "statement", "2", "--since", "2025-01-01")
 	s.want(0, "balance of 121", "balance", "2", "--before", time.Now().Add(time.Second).Format(time.RFC3339))
 
-	s.want(0, "1 booked", "bulk", s.write("monthly", transferLine(1, 2, 5)), "--batch", "may")
+	s.want(0, "1 booked", "bulk", s.writePayable("monthly", transferLine(1, 2, 5)), "--batch", "may")
 }
 
 func TestAStatementOfTheLastReleaseStillVerifies(t *testing.T) {
@@ -60,5 +60,5 @@ func TestAnotherMachineGetsNoLedgerCommand(t *testing.T) {
 	s := session{testcluster.New(t, testcluster.Options{Machine: "registry"}), t, t.TempDir()}
 	s.want(1, "not the ledger", "transfer", "1", "2", "5")
 	s.want(1, "not the ledger", "balance", "1")
-	s.want(1, "batches are the ledger's", "bulk", s.write("pay", transferLine(1, 2, 5)), "--batch", "may")
+	s.want(1, "batches are the ledger's", "bulk", s.writePayable("pay", transferLine(1, 2, 5)), "--batch", "may")
 }

@@ -50,7 +50,7 @@ func (a *app) findConnection() (string, error) {
 	local := site.UserDir(devDir, site.Admin)
 	if saved.Connection == "" {
 		if _, err := os.Stat(local); err != nil {
-			return "", usageError("no connection settings; start a local cluster with tally dev, pass --connection, or save a choice with: tally use DIR/users/NAME")
+			return "", errNoConnection
 		}
 		return local, nil
 	}
@@ -61,6 +61,8 @@ func (a *app) findConnection() (string, error) {
 	}
 	return saved.Connection, nil
 }
+
+var errNoConnection = usageError("no connection settings; start a local cluster with tally dev, pass --connection, or save a choice with: tally use DIR/users/NAME")
 
 func inside(path, dir string) bool {
 	path, _ = filepath.Abs(path)

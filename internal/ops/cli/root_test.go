@@ -119,7 +119,7 @@ func TestTextCannotActOnTheTerminal(t *testing.T) {
 }
 
 func TestAnInterruptedBulkRunMayBeRetried(t *testing.T) {
-	err := bulkExit(bulk.Summary{Commands: 2, Done: 1}, false, fmt.Errorf("line 2: %w", context.Canceled), nil)
+	err := bulkExit(bulk.Summary{Commands: 2, Done: 1}, fmt.Errorf("line 2: %w", context.Canceled), nil)
 	if exit, _ := errors.AsType[exitError](err); exit.code != exitUnavailable {
 		t.Errorf("exit code %d: %v", exit.code, err)
 	}

@@ -170,7 +170,7 @@ func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
 	}
 
 	path := filepath.Join(t.TempDir(), "posts.csv")
-	testkit.Must(t, os.WriteFile(path, fmt.Appendf(nil, "type,hold,amount\npost,%d,7\npost,%d,3\n", kept, reused), 0o600))
+	testkit.Must(t, os.WriteFile(path, fmt.Appendf(nil, "type,hold,amount,reference\npost,%d,7,A\npost,%d,3,B\nTotal,,10\n", kept, reused), 0o600))
 	d.Await(func() error {
 		if out := d.Run("upgrade", "finish"); out.Code != 0 {
 			return errors.New(out.Stderr)

@@ -66,7 +66,7 @@ func goOnFrom(t *testing.T, release string, signal syscall.Signal) {
 	}
 	if hasReferences {
 		r.Run(invoice...) // The balances show that it is not paid again.
-		r.MustFail(4, []string{"bulk", r.at("file.csv"), "--batch", "again"}, "by an earlier release")
+		r.MustFail(1, []string{"bulk", r.at("file.csv"), "--batch", "again", "--total", "300"}, "has no reference", "an earlier release")
 		r.MustRun("post", "deposit", "40", "--by-reference")
 	} else {
 		r.MustRun("transfer", "2", "3", "40")

@@ -28,7 +28,7 @@ func startNotarised(t *testing.T) *released {
 	r.run(append(undatedInvoice, "--receipt", r.at("receipt.json"))...)
 	r.run("hold", "2", "3", "40", "--for", "72h", "--reference", "deposit")
 	r.run("hold", "2", "3", "50", "--for", "72h", "--reference", "option")
-	testkit.Must(t, os.WriteFile(r.at("may.csv"), []byte("from,to,amount\n2,3,100\n2,4,200\n"), 0o600))
+	testkit.Must(t, os.WriteFile(r.at("may.csv"), []byte("from,to,amount,reference\n2,3,100,A\n2,4,200,B\nTotal,,300\n"), 0o600))
 	testkit.WantMessage(t, r.try("bulk", r.at("may.csv"), "--batch", "may"), "1 booked, 0 booked before, 1 refused")
 	r.run("backup", r.at("backup"), "--config", r.Voters[0].Dir)
 	r.Prune(r.Voters[0].Status().GetVerifiedIndex(), r.Voters...)

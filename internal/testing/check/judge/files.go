@@ -29,7 +29,7 @@ func (f *facts) paidBills() map[int][]spec.Leg {
 	}
 	for _, e := range f.Log {
 		c, _ := spec.Decode(e.Command)
-		if e.Submitter == record.Clerk && c.Op != spec.OpBeginRun && bytes.HasPrefix(e.Result[min(1, len(e.Result)):], []byte{byte(spec.OK)}) {
+		if e.Submitter == record.Clerk && c.Op != spec.OpBeginRun && c.Op != spec.OpCloseBatch && bytes.HasPrefix(e.Result[min(1, len(e.Result)):], []byte{byte(spec.OK)}) {
 			paid[billOf[c.Leg]] = append(paid[billOf[c.Leg]], c.Leg)
 		}
 	}

@@ -270,6 +270,12 @@ func (r *Rig) LowerBatchBounds(ctx context.Context) error {
 	return r.insist(ctx, "bounds", "payments=1024", "closed_lines=4096")
 }
 
+// CloseBatch closes one of the clerk's batches, or fails to.
+func (r *Rig) CloseBatch(ctx context.Context, name string) {
+	err := r.tally(ctx, "batch", "close", name, "--connection", r.bank("users", record.Clerk), "--timeout", "5s")
+	r.record.Tell("batch close %s: %.400v", name, err)
+}
+
 // Bulk runs tally bulk as the clerk, and kills it when ctx ends.
 func (r *Rig) Bulk(ctx context.Context, contents []byte, flags ...string) (exit int, said string) {
 	path := filepath.Join(r.Dir, fmt.Sprintf("file-%d.csv", r.files.Add(1)))

@@ -13,6 +13,7 @@ import (
 // playedBatch is what a sender believes of a batch. A lost answer makes that wrong, which is one more case.
 type playedBatch struct {
 	name  string
+	file  spec.Digest
 	chain spec.Digest
 	run   uint64
 }
@@ -30,7 +31,7 @@ func (t *Traffic) playBatches(ctx context.Context, user *User) {
 	for pause(ctx, 20*time.Millisecond) {
 		b := p.batches.any()
 		if b == nil || oneIn(2) {
-			b = &playedBatch{name: fmt.Sprintf("batch %x", rand.Uint64())}
+			b = &playedBatch{name: fmt.Sprintf("batch %x", rand.Uint64()), file: anyFile()}
 			p.batches.add(b, 20)
 		}
 		if !oneIn(12) {
@@ -42,6 +43,8 @@ func (t *Traffic) playBatches(ctx context.Context, user *User) {
 	}
 }
 
+func anyFile() spec.Digest { return spec.Digest{1, byte(rand.IntN(60))} }
+
 // send reports whether the command is booked.
 func (p *player) send(ctx context.Context, c spec.Command) bool {
 	e := p.save(ctx, p.user, p.command(c.Encode(), 0)).Answer.Entry
@@ -49,7 +52,7 @@ func (p *player) send(ctx context.Context, c spec.Command) bool {
 }
 
 func (p *player) playRun(ctx context.Context, b *playedBatch) {
-	run := spec.Run{ID: rand.Uint64(), Paid: b.chain, File: spec.Digest{1, byte(rand.IntN(60))}, Lines: rand.Uint32N(6), Waived: anyOf(0, 0, p.saved.Load(), math.MaxUint64)}
+	run := spec.Run{ID: rand.Uint64(), Paid: b.chain, File: anyOf(b.file, b.file, b.file, anyFile()), Lines: rand.Uint32N(6), Waived: anyOf(0, 0, p.saved.Load(), math.MaxUint64)}
 	if !oneIn(3) {
 		now := p.saved.Load()
 		run.Compared, run.Asked = anyOf(0, now/2, now, math.MaxUint64), anyOf(0, now/2, now+1, math.MaxUint64)
@@ -102,6 +105,9 @@ func (p *player) drawLine() spec.Command {
 			padded = &spec.Reference{Text: "0" + c.Under.Text, Date: c.Under.Date}
 		}
 		c.Under = anyOf(nil, number, padded)
+	}
+	if c.Under == nil && !oneIn(4) { // Version 6 takes no other line.
+		c.Under = &spec.Reference{Text: fmt.Sprintf("line %x", rand.Uint64()), Date: spec.NoDate}
 	}
 	return c
 }

@@ -21,40 +21,49 @@ type clerk struct {
 }
 
 type file struct {
-	batch string
+	name  string
+	edits int // Each has a batch of its own.
 	lines []record.FileLine
 	// versions is of one more bill, which the clerk edits without knowing whether it is paid. So one of them always lets the file finish.
-	versions [][]record.FileLine
+	versions []record.FileLine
 	version  int
 }
 
-// newBill is one line, or two equal ones.
-func (c *clerk) newBill() []record.FileLine {
+func (c *clerk) newBill() record.FileLine {
 	c.bills++
-	line := record.FileLine{Bill: c.bills, From: ofClerk + rand.Uint64N(2), To: ofClerk + 2 + rand.Uint64N(2), Amount: 2 * int64(c.bills)}
-	if oneIn(10) {
-		return []record.FileLine{line, line}
+	return record.FileLine{
+		Bill: c.bills, From: ofClerk + rand.Uint64N(2), To: ofClerk + 2 + rand.Uint64N(2), Amount: 2 * int64(c.bills),
+		Reference: fmt.Sprintf(anyOf("INV-%d", "%07d"), c.bills),
 	}
-	line.Reference = anyOf("", "", fmt.Sprintf("INV-%d", c.bills), fmt.Sprintf("%07d", c.bills))
-	return []record.FileLine{line}
 }
 
 func (c *clerk) newFile() *file {
-	f := &file{batch: fmt.Sprintf("bills-%d", c.bills)}
+	f := &file{name: fmt.Sprintf("bills-%d", c.bills)}
 	for range 1 + rand.IntN(anyOf(10, 400)) {
-		f.lines = append(f.lines, c.newBill()...)
+		f.lines = append(f.lines, c.newBill())
 	}
-	edited := c.newBill()[0]
+	edited := c.newBill()
 	dearer, refused := edited, edited
 	dearer.Amount++
 	refused.To = ofClerk + 4
-	f.versions, f.version = [][]record.FileLine{{refused}, {edited}, {dearer}, nil}, anyOf(0, 0, 1, 2, 3)
+	f.versions, f.version = []record.FileLine{refused, edited, dearer}, anyOf(0, 1, 2)
 	return f
 }
 
-func (f *file) edit() { f.version = (f.version + 1) % len(f.versions) }
+func (f *file) batch() string { return fmt.Sprintf("%s.%d", f.name, f.edits) }
 
-func (f *file) contents() []record.FileLine { return slices.Concat(f.lines, f.versions[f.version]) }
+// edit mostly closes the file's batch first, as the docs ask.
+func (t *Traffic) edit(ctx context.Context, f *file) {
+	if !oneIn(4) {
+		t.Record.Fault("file: closed")
+		t.Nodes.CloseBatch(ctx, f.batch())
+	}
+	f.version, f.edits = (f.version+1)%len(f.versions), f.edits+1
+}
+
+func (f *file) contents() []record.FileLine {
+	return append(slices.Clone(f.lines), f.versions[f.version])
+}
 
 // payFiles kills, edits and doubles files until ctx ends.
 func (t *Traffic) payFiles(ctx context.Context) {
@@ -67,8 +76,8 @@ func (t *Traffic) payFiles(ctx context.Context) {
 			c.file = c.newFile()
 		} else if oneIn(2) {
 			t.Record.Fault("file: edited")
-			c.file.edit()
-			c.file.lines = append(c.file.lines, c.newBill()...)
+			t.edit(ctx, c.file)
+			c.file.lines = append(c.file.lines, c.newBill())
 		}
 		lifetimes := []time.Duration{c.lifetime()}
 		if oneIn(3) {
@@ -97,7 +106,7 @@ func (t *Traffic) sendFile(ctx context.Context, lifetimes ...time.Duration) erro
 	var senders sync.WaitGroup
 	for i, lasts := range lifetimes {
 		senders.Go(func() {
-			runs[i] = t.send(ctx, lasts, c.file.batch, c.file.contents(), anyOf(nil, nil, []string{"--again"})...)
+			runs[i] = t.send(ctx, lasts, c.file.batch(), c.file.contents())
 		})
 	}
 	senders.Wait()
@@ -106,7 +115,7 @@ func (t *Traffic) sendFile(ctx context.Context, lifetimes ...time.Duration) erro
 		return nil
 	}
 	if runs[0].Exit == record.ExitRefused {
-		c.file.edit()
+		t.edit(ctx, c.file)
 	}
 	return fmt.Errorf("%s is not finished: %s", runs[0].Batch, runs[0].Said)
 }
@@ -117,10 +126,7 @@ func (t *Traffic) sendUnderAnotherName(ctx context.Context) {
 	c := &t.clerk
 	step, kept := anyOf(1, 3), c.paid[rand.IntN(len(c.paid))].Bill
 	lines := slices.DeleteFunc(slices.Clone(c.paid), func(l record.FileLine) bool { return (l.Bill-kept)%step != 0 })
-	if oneIn(2) { // so that no other line stops the file
-		lines = slices.DeleteFunc(lines, func(l record.FileLine) bool { return l.Reference == "" && l.Bill != kept })
-	}
-	spoil := anyOf(strings.Clone, func(text string) string { return strings.TrimLeft(text, "0") }, func(string) string { return "" })
+	spoil := anyOf(strings.Clone, func(text string) string { return strings.TrimLeft(text, "0") }, func(text string) string { return "'" + text }, func(string) string { return "" })
 	for i := range lines {
 		lines[i].Reference = spoil(lines[i].Reference)
 	}
@@ -129,16 +135,17 @@ func (t *Traffic) sendUnderAnotherName(ctx context.Context) {
 }
 
 // send sorts the file anew, and gives it new memos.
-func (t *Traffic) send(ctx context.Context, lasts time.Duration, batch string, lines []record.FileLine, flags ...string) record.FileRun {
-	contents := []byte("reference,from,to,amount,memo\n")
+func (t *Traffic) send(ctx context.Context, lasts time.Duration, batch string, lines []record.FileLine) record.FileRun {
+	contents, total := []byte("reference,from,to,amount,memo\n"), int64(0)
 	for _, i := range rand.Perm(len(lines)) {
 		l := lines[i]
-		contents = fmt.Appendf(contents, "%s,%d,%d,%d,memo %d\n", l.Reference, l.From, l.To, l.Amount, i+rand.IntN(2))
+		total += l.Amount
+		contents = fmt.Appendf(contents, "%s,%d,%d,%d,\"memo %d\"\n", l.Reference, l.From, l.To, l.Amount, i+rand.IntN(2))
 	}
 	ctx, cancel := context.WithTimeout(ctx, lasts)
 	defer cancel()
 	run := record.FileRun{Batch: batch, Lines: lines, Start: record.Now()}
-	run.Exit, run.Said = t.Nodes.Bulk(ctx, contents, append(flags, "--batch", batch, "--timeout", "5s")...)
+	run.Exit, run.Said = t.Nodes.Bulk(ctx, contents, "--batch", batch, "--total", fmt.Sprint(total), "--decimals", "0", "--timeout", "5s")
 	if run.End = record.Now(); run.Exit < 0 {
 		t.Record.Fault("file: sender killed")
 	}

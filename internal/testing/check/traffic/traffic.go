@@ -26,6 +26,7 @@ type Nodes interface {
 	HasBatches() bool
 	LowerBatchBounds(context.Context) error
 	Bulk(ctx context.Context, contents []byte, flags ...string) (exit int, said string)
+	CloseBatch(ctx context.Context, name string)
 }
 
 // User is one credential, which makes each call either as JSON or by the Go client's framing.

@@ -25,8 +25,8 @@ round=0
 until has_dropped_its_start; do
   round=$((round + 1))
   ((round < 100))
-  for line in $(seq 2000); do printf '{"opaque": "%d-%d", "memo": "%0300d"}\n' $round "$line" 0; done >"filler-$round.jsonl"
-  tally bulk "filler-$round.jsonl" --batch "filler-$round" >/dev/null
+  for line in $(seq 2000); do printf '{"opaque": "", "reference": {"text": "filler-%d-%d"}, "memo": "%0300d"}\n' $round "$line" 0; done >"filler-$round.jsonl"
+  tally bulk "filler-$round.jsonl" --batch "filler-$round" --total 0 >/dev/null
   sleep 0.5
 done
 
