@@ -24,7 +24,11 @@ func (s *Server) GetAsset(ctx context.Context, request *tallyv1.GetAssetRequest)
 	default:
 		return nil, connect.NewError(connect.CodeInvalidArgument, `give either "asset" or "account"`)
 	}
+	same := s.Replica.SameState()
 	raw, found, err := r.query(query)
+	if err == nil {
+		err = r.confirmView(ctx, same)
+	}
 	if err != nil {
 		return nil, err
 	}
