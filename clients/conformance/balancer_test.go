@@ -1,6 +1,8 @@
 package conformance_test
 
 import (
+	"errors"
+	"io"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -32,6 +34,28 @@ func TestAReadLeavesACutOffLearnerBehindABalancer(t *testing.T) {
 		b := startBank(t, testcluster.Options{})
 		folder, _ := b.behindBalancer(b.Voters[1].Address)
 		d.must(d.connect(folder).balance(alices))
+	})
+}
+
+func TestAReadLeavesAHungLearnerBehindABalancer(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, d *driver) {
+		b := startBank(t, testcluster.Options{})
+		b.Await(func() error { // A starved client may run out of time. One that waits out the first handshake always does.
+			var connections atomic.Int64
+			address := b.listen(func(conn net.Conn) {
+				if connections.Add(1) == 1 {
+					_, _ = io.Copy(io.Discard, conn)
+				} else {
+					pipe(conn, b.Voters[0].Address)
+				}
+			})
+			alice := d.connectFor(b.folderWith(map[string]any{"learners": []string{address}}), 5*time.Second)
+			defer alice.close()
+			if a := alice.balance(alices); a.Error != "" {
+				return errors.New(a.Message)
+			}
+			return nil
+		})
 	})
 }
 

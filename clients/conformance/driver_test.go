@@ -109,6 +109,7 @@ func (d *driver) connectFor(folder string, timeout time.Duration) handle {
 
 func (h handle) pay(p payment) answer          { return h.do(request{Op: "pay", payment: p}) }
 func (h handle) balance(account uint64) answer { return h.do(request{Op: "balance", Account: account}) }
+func (h handle) asset(account uint64) answer   { return h.do(request{Op: "asset", Account: account}) }
 func (h handle) next() answer                  { return h.do(request{Op: "next"}) }
 func (h handle) close()                        { h.do(request{Op: "close"}) }
 

@@ -127,6 +127,25 @@ func TestEachPaymentIsBookedOnceWhileVotersFailAndAreSwapped(t *testing.T) {
 	})
 }
 
+// A retired voter still answers, with a log that stands still.
+func TestANewClientFindsThePresentVotersThroughRetiredOnes(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, d *driver) {
+		b := startBank(t, testcluster.Options{})
+		folders := []string{b.folderWith(nil), b.folderWith(map[string]any{"learners": []string{b.Voters[2].Address}})}
+		for _, voter := range b.Voters {
+			b.swap(voter)
+		}
+		for i, folder := range folders { // Alice has not used her key before, so the retired voters wait for its listing.
+			paid := d.must(d.connect(folder).pay(rent(fmt.Sprint("after the swaps ", i))))
+			if got := d.must(d.connect(folder).balance(alices)).Account; got.Last != paid.Index {
+				t.Errorf("the account is %+v", got)
+			}
+			_, failure := d.connect(folder).follow("", alices).upTo(paid.Index)
+			d.must(failure)
+		}
+	})
+}
+
 func TestAPaymentWhoseReceiptIsLostIsNotBookedAgain(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{})

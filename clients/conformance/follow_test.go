@@ -15,7 +15,7 @@ import (
 	"tally/ledger"
 )
 
-// moveInEveryWay touches alice's account, and two that it opens for her, with each kind of entry. It returns the last index.
+// moveInEveryWay touches alice's account, and some that it opens for her, with each kind of entry. It returns the last index.
 func (b *bank) moveInEveryWay(round string, opened uint64) uint64 {
 	hold := func(name string, timeout time.Duration) ledger.HoldID {
 		b.book("alice", referenced(name+round, ledger.Hold{From: alices, To: bobs, Amount: 9, Timeout: timeout}))
@@ -27,6 +27,15 @@ func (b *bank) moveInEveryWay(round string, opened uint64) uint64 {
 	b.book("alice", ledger.Return{Payment: ledger.Payment{Submitter: "bob", Reference: ledger.Reference{Text: "é" + round}, From: bobs, To: alices, Amount: 7}, Amount: 3})
 	b.book("alice", referenced("own"+round, ledger.Legs{{From: alices, To: opened, Amount: 2}, {From: alices, To: bobs, Amount: 3}}))
 	b.book("bob", referenced("hidden"+round, ledger.Legs{{From: bobs, To: alices, Amount: 2}, {From: bobs, To: opened + 1, Amount: 3}}))
+	b.book("admin", ledger.Open{Account: opened + 3, Owner: "alice", ToBeInvited: true, From: mint, Amount: 4})
+	b.book("admin", ledger.Open{Account: opened + 4, Owner: "alice", Asset: "EUR", Issuing: true})
+	b.book("admin", ledger.Open{Account: opened + 5, Owner: "bob", Asset: "EUR"})
+	euros := ledger.Transfer{From: opened + 4, To: opened + 5, Amount: 6, Asset: "EUR"}
+	refusal := b.reference().pay(payment{From: euros.From, To: euros.To, Amount: 6, Asset: "USD", Reference: "retried" + round})
+	b.book("alice", ledger.Referenced{Reference: ledger.Reference{Text: "retried" + round}, After: refusal.Index, Command: euros})
+	b.book("alice", ledger.Legs{euros, euros})
+	b.book("alice", referenced("euros"+round, ledger.Hold{From: euros.From, To: euros.To, Amount: 9, Timeout: time.Hour, Asset: "EUR"}))
+	b.book("alice", ledger.Post{Hold: ledger.HoldID{Reference: "euros" + round}, Amount: 4, Asset: "EUR"})
 	b.book("alice", ledger.Post{Hold: hold("posted", time.Hour), Amount: 4})
 	b.book("bob", ledger.Void{Hold: ledger.HoldID{Reference: hold("voided", time.Hour).Reference, Placer: "alice"}})
 	hold("expired", time.Millisecond)
@@ -56,7 +65,7 @@ func (h handle) firstFrom(cursor string) answer {
 func TestMovementsComeOnceAndInOrder(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{Learners: 2})
-		accounts := []uint64{21, 20, alices, 10, 11, 11, 99}
+		accounts := []uint64{21, 20, 23, 24, alices, 10, 11, 11, 13, 14, 99}
 		past := b.postings(b.moveInEveryWay("past", 10), accounts...)
 		alice := d.connect(b.UserDir("alice"))
 		follower := alice.follow("", accounts...)

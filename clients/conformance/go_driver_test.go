@@ -64,6 +64,8 @@ func (d *goDriver) serve(r request) answer {
 			return failed(err)
 		}
 		return answer{Index: b.Verified.Index, Account: account{b.Number, b.Owner, b.Asset, b.Balance, b.Held, b.Credit, b.Issuing, b.Frozen, b.Closed, b.Last}}
+	case "asset":
+		return c.asset(ctx, r.Account)
 	case "follow":
 		return d.follow(c, r)
 	case "next":
@@ -92,6 +94,11 @@ func failed(err error) answer {
 		a.Error, a.Code = refused, "no_account"
 	}
 	return a
+}
+
+func meansNotSaved(err error) bool {
+	return slices.ContainsFunc([]error{client.ErrUnavailable, client.ErrFull, client.ErrClosed, client.ErrExpired, client.ErrInvalid, client.ErrDenied},
+		func(kind error) bool { return errors.Is(err, kind) })
 }
 
 func (d *goDriver) connect(r request) answer {
@@ -131,7 +138,7 @@ func (p payment) command() ledger.Command {
 	if p.DateMS != 0 {
 		reference.Date = time.UnixMilli(p.DateMS)
 	}
-	return ledger.Referenced{Reference: reference, Command: ledger.Transfer{From: p.From, To: p.To, Amount: p.Amount, Payee: p.Payee}}
+	return ledger.Referenced{Reference: reference, After: p.After, Command: ledger.Transfer{From: p.From, To: p.To, Amount: p.Amount, Payee: p.Payee, Asset: p.Asset}}
 }
 
 func (c goClient) pay(ctx context.Context, r request) answer {
@@ -144,8 +151,12 @@ func (c goClient) pay(ctx context.Context, r request) answer {
 	}
 	booking, err := c.payer.BookAs(ctx, id, r.command(), r.Memo)
 	switch code := booking.Outcome.Code; {
+	case errors.Is(err, client.ErrUnknown) && meansNotSaved(err):
+		return answer{Error: bug, Message: "an unknown outcome also says that nothing was saved: " + err.Error()}
 	case errors.Is(err, client.ErrUnknown):
 		return answer{Error: unknown, Text: booking.ID.String(), Message: err.Error()}
+	case errors.Is(err, client.ErrExpired):
+		return answer{Error: unknown, Message: err.Error()}
 	case err != nil:
 		return failed(err)
 	case code == ledger.Duplicate:
@@ -153,13 +164,26 @@ func (c goClient) pay(ctx context.Context, r request) answer {
 	case code == ledger.TooOld:
 		return answer{Error: unknown, Message: code.String()}
 	case code != ledger.OK:
-		return answer{Error: refused, Code: code.String()}
+		return answer{Error: refused, Code: code.String(), Index: booking.Index}
 	case !r.File:
 		return answer{Index: booking.Index}
 	}
 	sent := client.Command{ID: booking.ID, Data: r.command().Encode(), Attachment: []byte(r.Memo)}
 	file := logtest.Must(c.Trust().Evidence(client.Record{Entry: sent.Entry(c.payer.Name()), Receipt: booking.Receipt}))
 	return answer{Index: booking.Index, Text: string(logtest.Must(json.Marshal(file)))}
+}
+
+func (c goClient) asset(ctx context.Context, account uint64) answer {
+	asset, _, err := c.AssetOf(ctx, account, client.Freshness{Barrier: true})
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return answer{Error: refused, Code: "invalid", Message: err.Error()}
+	case err != nil:
+		return failed(err)
+	case !asset.Defined:
+		return answer{Text: asset.Code}
+	}
+	return answer{Text: asset.Code, Decimals: fmt.Sprint(asset.Decimals)}
 }
 
 func (d *goDriver) follow(c goClient, r request) answer {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -33,8 +34,12 @@ const maxFrame = 16 << 20
 // lie changes an answer on its way. An error ends the connection instead.
 type lie func(proto.Message) error
 
-// errUnavailable is the one error of a lie that a read gets as its answer.
-var errUnavailable = errors.New("this node is cut off")
+// saying is an error of a lie that the client gets as the node's answer.
+type saying struct{ code connect.Code }
+
+func (s saying) Error() string { return "the liar says " + s.code.String() }
+
+var errUnavailable, errDenied = saying{connect.CodeUnavailable}, saying{connect.CodePermissionDenied}
 
 // liar stands between alice and real nodes, with a node's credential.
 type liar struct {
@@ -61,22 +66,39 @@ func (l *liar) tell(next lie) { l.lie.Store(&next) }
 // lyingLearner returns a liar, and a folder of alice's in which it is the only learner.
 func (b *bank) lyingLearner() (_ *liar, folder, address string) {
 	l := b.newLiar()
-	address = l.serveAs(b, b.AddNode("liar", pki.Learner), b.Voters[0].Address)
+	address = l.serveAs(b, b.AddNode("liar", pki.Learner).Dir, b.Voters[0].Address)
 	return l, b.folderWith(map[string]any{"learners": []string{address}}), address
 }
 
 // lyingVoters returns a liar, and a folder of alice's whose proxy leads there in place of each voter.
 func (b *bank) lyingVoters() (_ *liar, folder string) {
-	l, doubles := b.newLiar(), map[string]string{}
-	for _, voter := range b.Voters {
-		doubles[voter.Address] = l.serveAs(b, voter, voter.Address)
-	}
-	proxy := b.listen(func(conn net.Conn) { divert(conn, doubles) })
-	return l, b.folderWith(map[string]any{"proxy": "socks5://" + proxy})
+	l := b.newLiar()
+	return l, b.diverted(func(voter *testcluster.Node) string { return l.serveAs(b, voter.Dir, voter.Address) })
 }
 
-func (l *liar) serveAs(b *bank, as *testcluster.Node, upstream string) (address string) {
-	ctx, node := b.t.Context(), logtest.Must(logtest.Must(config.ReadNode(as.Dir)).Load()).Transport(nil)
+// withOneLiar returns a folder of alice's whose proxy leads to a liar in place of one voter.
+func (b *bank) withOneLiar(l *liar, lying *testcluster.Node) (folder string) {
+	return b.diverted(func(voter *testcluster.Node) string {
+		if voter == lying {
+			return l.serveAs(b, voter.Dir, voter.Address)
+		}
+		return voter.Address
+	})
+}
+
+// diverted returns a folder of alice's whose proxy leads to a double in place of each voter.
+func (b *bank) diverted(double func(voter *testcluster.Node) (address string)) (folder string) {
+	doubles := map[string]string{}
+	for _, voter := range b.Voters {
+		doubles[voter.Address] = double(voter)
+	}
+	proxy := b.listen(func(conn net.Conn) { divert(conn, doubles) })
+	return b.folderWith(map[string]any{"proxy": "socks5://" + proxy})
+}
+
+// serveAs listens with the credential in a node's folder.
+func (l *liar) serveAs(b *bank, dir, upstream string) (address string) {
+	ctx, node := b.t.Context(), logtest.Must(logtest.Must(config.ReadNode(dir)).Load()).Transport(nil)
 	node.Handle(transport.Submit, func(conn *transport.Conn) {
 		l.relay(ctx, conn, upstream, transport.Submit, func([]byte) {}, func(raw []byte) ([]byte, error) { return l.edit(raw, new(tallyv1.SubmitStreamResponse)) })
 	})
@@ -131,8 +153,8 @@ func (l *liar) relayReads(ctx context.Context, conn net.Conn, upstream string) {
 		}
 		head := raw[:len(raw)-r.Len()]
 		body, err := l.edit(r.Rest(), m.(proto.Message))
-		if errors.Is(err, errUnavailable) {
-			head[len(head)-1] = byte(connect.CodeUnavailable)
+		if said, ok := errors.AsType[saying](err); ok {
+			head[len(head)-1] = byte(said.code)
 			return append(head, err.Error()...), nil
 		}
 		return append(head, body...), err
@@ -175,7 +197,11 @@ func (l *liar) passUpdates(w http.ResponseWriter, stream io.Reader) {
 		if body, err = frame.Read(stream, nil, maxFrame); err == nil && flags[0] == 0 {
 			body, err = l.edit(body, new(tallyv1.FollowResponse))
 		}
-		if err == nil {
+		if said, ok := errors.AsType[saying](err); ok {
+			const endOfStream = 2
+			_, _ = w.Write([]byte{endOfStream})
+			_ = frame.Write(w, fmt.Appendf(nil, `{"error":{"code":%q,"message":%q}}`, said.code, said))
+		} else if err == nil {
 			_, _ = w.Write(flags)
 			err = frame.Write(w, body)
 		}

@@ -24,6 +24,11 @@ func (p payment) with(change func(*payment)) payment {
 	return p
 }
 
+func (p payment) after(refusal answer) payment {
+	p.After = refusal.Index
+	return p
+}
+
 func TestPaymentsAndBalances(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{Learners: 1})
@@ -68,10 +73,11 @@ func refusalsHaveTheirCodes(b *bank, alice handle) {
 		"invalid":          func(p *payment) { p.DateMS = time.Now().AddDate(1, 0, 0).UnixMilli() },
 		"reference_reused": func(p *payment) { p.Reference, p.Amount = "used", 26 },
 	} {
-		d.wantError("a payment", alice.pay(rent("refused").with(change)), refused, code)
-	}
-	if d.must(alice.pay(rent("refused"))).Duplicate {
-		b.t.Error("a refusal has taken the reference")
+		refusal := alice.pay(rent(code).with(change))
+		d.wantError("a payment", refusal, refused, code)
+		if code != "reference_reused" && d.must(alice.pay(rent(code).after(refusal))).Duplicate {
+			b.t.Errorf("%s has taken the reference", code)
+		}
 	}
 	b.AddUser("alice+books", pki.Viewer)
 	viewer := d.connect(b.UserDir("alice+books"))
@@ -81,16 +87,18 @@ func refusalsHaveTheirCodes(b *bank, alice handle) {
 
 func badInputIsNotSent(_ *bank, alice handle) {
 	for name, change := range map[string]func(*payment){
-		"no amount":             func(p *payment) { p.Amount = 0 },
-		"a negative amount":     func(p *payment) { p.Amount = -1 },
-		"one account":           func(p *payment) { p.To = p.From },
-		"no reference":          func(p *payment) { p.Reference = "" },
-		"a reference too long":  func(p *payment) { p.Reference = strings.Repeat("é", 65) },
-		"a space at the end":    func(p *payment) { p.Reference = "x " },
-		"a control character":   func(p *payment) { p.Reference = "x\ny" },
-		"a payee with a break":  func(p *payment) { p.Payee = "bob\n" },
-		"a date before 1970":    func(p *payment) { p.DateMS = -1 },
-		"a memo of a whole MiB": func(p *payment) { p.Memo = strings.Repeat("m", verify.MaxPayload) },
+		"no amount":              func(p *payment) { p.Amount = 0 },
+		"a negative amount":      func(p *payment) { p.Amount = -1 },
+		"one account":            func(p *payment) { p.To = p.From },
+		"no reference":           func(p *payment) { p.Reference = "" },
+		"a reference too long":   func(p *payment) { p.Reference = strings.Repeat("é", 65) },
+		"a space at the end":     func(p *payment) { p.Reference = "x " },
+		"a control character":    func(p *payment) { p.Reference = "x\ny" },
+		"a payee with a break":   func(p *payment) { p.Payee = "bob\n" },
+		"an asset in lower case": func(p *payment) { p.Asset = "eur" },
+		"a sign as the asset":    func(p *payment) { p.Asset = "$" },
+		"a date before 1970":     func(p *payment) { p.DateMS = -1 },
+		"a memo of a whole MiB":  func(p *payment) { p.Memo = strings.Repeat("m", verify.MaxPayload) },
 	} {
 		alice.driver.wantError(name, alice.pay(rent("bad").with(change)), invalid, "")
 	}

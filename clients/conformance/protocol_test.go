@@ -32,7 +32,9 @@ type payment struct {
 	Reference string `json:"reference,omitempty"`
 	DateMS    int64  `json:"date_ms,string,omitempty"`
 	Payee     string `json:"payee,omitempty"`
+	Asset     string `json:"asset,omitempty"`
 	Memo      string `json:"memo,omitempty"`
+	After     uint64 `json:"after,string,omitempty"`
 }
 
 // check is one proof, with all that it rests on.
@@ -77,6 +79,7 @@ type answer struct {
 	Text      string     `json:"text"`
 	Index     uint64     `json:"index,string"`
 	Duplicate bool       `json:"duplicate"`
+	Decimals  string     `json:"decimals"`
 	Account   account    `json:"account"`
 	Movements []movement `json:"movements"`
 	WaitsUS   []int      `json:"waits_us"`

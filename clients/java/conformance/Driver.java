@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import tally.client.Asset;
 import tally.client.Balance;
 import tally.client.Follower;
 import tally.client.Movement;
@@ -55,7 +56,7 @@ public final class Driver {
     try {
       return run(r);
     } catch (RefusedException e) {
-      return Map.of("error", "refused", "code", e.code(), "message", e.toString());
+      return Map.of("error", "refused", "code", e.code(), "index", e.receipt().map(Receipt::index).orElse(0L), "message", e.toString());
     } catch (RetryableException e) {
       return Map.of("error", "retry", "message", e.toString());
     } catch (UnknownOutcomeException e) {
@@ -85,6 +86,9 @@ public final class Driver {
         return Map.of("index", b.verifiedIndex(), "account", Map.of("number", Long.toUnsignedString(b.account()), "owner", b.owner(),
             "asset", b.asset(), "balance", b.balance(), "held", b.held(), "credit", b.credit(), "issuing", b.issuing(),
             "frozen", b.frozen(), "closed", b.closed(), "last", b.lastIndex()));
+      case "asset":
+        Asset asset = ((Tally) handle).asset(r.number("account"));
+        return Map.of("text", asset.code(), "decimals", asset.decimals().isPresent() ? String.valueOf(asset.decimals().getAsInt()) : "");
       case "follow":
         HANDLES.put(r.number("id"), ((Tally) handle).follow(r.list("accounts").stream().map(Long::parseUnsignedLong).toList(), r.text("cursor")));
         return Map.of();
@@ -94,7 +98,7 @@ public final class Driver {
       case "load":
         return Map.of("waits_us", load((Tally) handle, r));
       case "close":
-        HANDLES.remove(r.number("handle")).close();
+        handle.close();
         return Map.of();
       default:
         throw new UnsupportedOperationException(r.text("op"));
@@ -103,7 +107,7 @@ public final class Driver {
 
   private static Payment payment(Request r) {
     Payment payment = Payment.of(r.number("from"), r.number("to"), r.number("amount"), r.text("reference"))
-        .withPayee(r.text("payee")).withMemo(r.text("memo"));
+        .withPayee(r.text("payee")).withAsset(r.text("asset")).withMemo(r.text("memo")).withAfter(r.number("after"));
     return r.has("date_ms") ? payment.withDate(Instant.ofEpochMilli(r.number("date_ms"))) : payment;
   }
 
@@ -127,7 +131,8 @@ public final class Driver {
         LockSupport.parkNanos(due - System.nanoTime());
       }
       room.acquire();
-      tally.payAsync(new Payment(p.from(), p.to(), p.amount(), p.reference() + i, p.date(), "", p.memo())).whenComplete((receipt, failure) -> {
+      Payment numbered = new Payment(p.from(), p.to(), p.amount(), p.reference() + i, p.date(), p.payee(), p.asset(), p.memo(), p.after());
+      tally.payAsync(numbered).whenComplete((receipt, failure) -> {
         waits[place] = failure == null ? (int) ((System.nanoTime() - due) / 1000) : -1;
         room.release();
       });

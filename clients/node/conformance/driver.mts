@@ -54,8 +54,9 @@ function check(r: Request): string {
   return typeof value === 'string' ? value : '';
 }
 
-function payment({ from, to, amount, reference = '', date_ms, payee, memo }: Request): Payment {
-  return { from: big(from), to: big(to), amount: big(amount), reference, date: date_ms ? new Date(Number(date_ms)) : undefined, payee, memo };
+function payment({ from, to, amount, reference = '', date_ms, payee, asset, memo, after }: Request): Payment {
+  const date = date_ms ? new Date(Number(date_ms)) : undefined;
+  return { from: big(from), to: big(to), amount: big(amount), reference, date, payee, asset, memo, after: big(after) };
 }
 
 async function load(tally: Tally, r: Request): Promise<number[]> {
@@ -88,6 +89,10 @@ async function run(r: Request): Promise<object> {
       const found = await tally.balance(big(r.account), { minIndex: big(r.min_index) || undefined });
       return { index: found.verifiedIndex, account: { ...found, number: found.account, last: found.lastIndex } };
     }
+    case 'asset': {
+      const { code, decimals } = await tally.asset(big(r.account));
+      return { text: code, decimals: decimals?.toString() };
+    }
     case 'follow':
       handles.set(r.id, tally.follow((r.accounts ?? []).map(big), r.cursor));
       return {};
@@ -116,7 +121,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   void run(r)
     .catch((error: unknown) => {
       const [code, text] = [error instanceof RefusedError ? error.code : '', error instanceof UnknownOutcomeError ? error.id : ''];
-      return { error: kindOf(error, r), code, text, message: String(error) };
+      return { error: kindOf(error, r), code, text, index: error instanceof RefusedError ? error.receipt?.index : undefined, message: String(error) };
     })
     .then((answer) => console.log(JSON.stringify({ ...answer, id: r.id }, (_, value: unknown) => (typeof value === 'bigint' ? `${value}` : value))));
 }

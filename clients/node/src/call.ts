@@ -6,6 +6,7 @@ import type { Receipt, SavedEntry } from './receipt.js';
 import { Kind } from './tally/v1/common_pb.js';
 import { type Command, CommandSchema } from './tally/v1/submit_pb.js';
 import { MAX_PAYLOAD, digestOf, leaf, parseId } from './verify/leaves.js';
+import { SEATS } from './verify/membership.js';
 import { EMPTY } from './verify/wire.js';
 
 /** Makes a UUID of version 7, from the time and the end of one of version 4. */
@@ -24,8 +25,8 @@ export class Call {
   place: Set<Call> | undefined;
   since = 0;
   sent: boolean;
-  /** A voter no longer takes its id. */
-  expired = false;
+  /** The voters that do not take its id. */
+  readonly #refusers: string[] = [];
   /** Its receipt, and one voter's word for its result. */
   saved: SavedEntry | undefined;
   result = EMPTY;
@@ -45,9 +46,14 @@ export class Call {
     this.since = now;
   }
 
+  /** Returns whether all voters in reach have refused its id. It is given up only once all three have, since any may hold it. */
+  noteRefuser(voter: string): boolean {
+    return this.#refusers.includes(voter) || this.#refusers.push(voter) >= SEATS;
+  }
+
   /** The error with which it ends when it gets no proved result. Only a payment that never left is known not to be booked. */
   failure(why: string): TallyError {
-    const id = this.expired ? undefined : this.message.id;
+    const id = this.#refusers.length >= SEATS ? undefined : this.message.id;
     if (this.saved) return new UnknownOutcomeError(`entry ${this.saved.index} is saved, but no two voters have confirmed its result: ${why}`, id);
     return this.sent ? new UnknownOutcomeError(`the payment may be booked: ${why}`, id) : new RetryableError(`the payment was not sent: ${why}`);
   }

@@ -1,6 +1,7 @@
+import { type Asset, readAsset } from './asset.js';
 import { Call } from './call.js';
 import { Dialer } from './dialer.js';
-import { RefusedError } from './errors.js';
+import { RefusedError, messageOf } from './errors.js';
 import { Follower } from './follower.js';
 import { lookOut } from './lookout.js';
 import type { Posting } from './movements.js';
@@ -42,8 +43,12 @@ export class Tally {
     return new Promise((resolve, reject) => {
       const { name, roles } = this.#nodes.dialer.credentials.identity;
       const call = new Call(payment, name, resolve, reject);
-      this.#nodes.checkUsable();
-      if (!roles.includes('client')) throw new RefusedError('denied', `${name} cannot pay: that takes the role client`);
+      try {
+        this.#nodes.checkUsable();
+        if (!roles.includes('client')) throw new RefusedError('denied', `${name} cannot pay: that takes the role client`);
+      } catch (error) {
+        throw call.sent ? call.failure(messageOf(error)) : error;
+      }
       this.#payer ??= new Payer(this.#nodes, this.#router);
       this.#router.add(call);
     });
@@ -59,6 +64,17 @@ export class Tally {
     whole('an index', minIndex ?? 0n);
     const found = await this.#nodes.ask(this.#nodes.readers(), this.#timeout, (node) => readBalance(node, account, minIndex));
     if (!found) throw new RefusedError('no_account', `account ${account} is not open`);
+    return found;
+  }
+
+  /**
+   * Says what any open account holds, on the word of two voters.
+   * A RefusedError has the code "no_account" if it is not open, and "invalid" if the cluster's upgrade is not finished.
+   */
+  async asset(account: bigint): Promise<Asset> {
+    whole('an account', account);
+    const found = await this.#nodes.askTwoVoters(this.#timeout, (node) => readAsset(node, account));
+    if (Array.isArray(found)) throw new RefusedError(...found);
     return found;
   }
 

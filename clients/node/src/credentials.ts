@@ -7,9 +7,14 @@ import { AsnConvert } from '@peculiar/asn1-schema';
 import { CertificateList } from '@peculiar/asn1-x509';
 import { messageOf } from './errors.js';
 import { type Settings, readText } from './settings.js';
-import { hex, sha256, utf8 } from './verify/wire.js';
+import { concat, hex, sha256, sized, text, u64, u8, utf8 } from './verify/wire.js';
 
 const BACKDATED_SECONDS = 24 * 60 * 60;
+const ROLES = ['voter', 'learner', 'client', 'reader', 'admin', 'monitor', 'notary', 'viewer'];
+/** As the time of a name's revocation, which then covers no certificate. */
+const ONLY_MARKED = 1;
+/** As a tenure: that of a renewal of a certificate that stated none. */
+const DATED = 1;
 
 /** What a TLS certificate says of its holder. The tenure tells a name's successive holders apart. */
 export interface Identity {
@@ -27,10 +32,19 @@ interface Loaded {
 
 export const isNode = ({ roles }: Identity): boolean => roles.includes('voter') || roles.includes('learner');
 const serial = (digits: string): bigint => BigInt(`0x${digits}`);
+const startOf = (certificate: X509Certificate): number => Date.parse(certificate.validFrom) / 1000;
 
 function identityOf(certificate: X509Certificate): Identity {
   const { CN, OU, serialNumber } = certificate.toLegacyObject().subject as unknown as Record<string, string | string[] | undefined>;
-  return { name: String(CN), roles: [OU ?? []].flat(), tenure: Number(serialNumber ?? Date.parse(certificate.validFrom) / 1000 + BACKDATED_SECONDS) };
+  const stated = Number(serialNumber ?? DATED);
+  return { name: String(CN), roles: [OU ?? []].flat(), tenure: stated === DATED ? startOf(certificate) + BACKDATED_SECONDS : stated };
+}
+
+/** Gives the hash by which the log lists a key. */
+function fingerprint(certificate: X509Certificate, { name, roles }: Identity): Buffer {
+  const who = `${name} (${ROLES.filter((role) => roles.includes(role)).join(',')})`;
+  const [number, key] = [serial(certificate.serialNumber).toString(16), certificate.publicKey.export({ type: 'spki', format: 'der' })];
+  return sha256(utf8('tally holder 1'), text(who), text(number), u64(BigInt(startOf(certificate))), sized(key));
 }
 
 function blocks(pem: string, label: string): Buffer[] {
@@ -87,11 +101,12 @@ export class Credentials {
   /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
   judge(certificate: X509Certificate): Identity {
     const [node, { revoked }] = [identityOf(certificate), this.#loaded];
-    const nameRevoked = revoked.get(serial(hex(sha256(utf8(`tally revoked name\0${node.name}`)).subarray(0, 16)))) ?? 0;
-    // The time 1 only marks a name as used.
-    if (revoked.has(serial(certificate.serialNumber)) || (nameRevoked > 1 && node.tenure <= nameRevoked)) {
+    const revocationOf = (name: Uint8Array): number => revoked.get(serial(hex(sha256(utf8('tally revoked name\0'), name).subarray(0, 16)))) ?? 0;
+    const nameRevoked = revocationOf(utf8(node.name));
+    if (revoked.has(serial(certificate.serialNumber)) || (nameRevoked > ONLY_MARKED && node.tenure <= nameRevoked)) {
       throw new Error(`the certificate of ${node.name} is revoked`);
     }
+    if (revocationOf(concat(u8(0), fingerprint(certificate, node)))) throw new Error(`a renewal has replaced this key of ${node.name}`);
     if (!isNode(node)) throw new Error(`${node.name} answers there, and is neither a voter nor a learner`);
     return node;
   }

@@ -9,7 +9,7 @@ import { Frames } from './frames.js';
 import type { Settings } from './settings.js';
 import { concat, sized, u8, utf8 } from './verify/wire.js';
 
-const TIMEOUT = 6000;
+const [LEAST_PATIENCE, TIMEOUT] = [1000, 6000];
 const MAX_HEAD = 8192;
 const HTTP = 'http/1.1';
 
@@ -26,28 +26,39 @@ function split(address: string): { host: string; port: number } {
   return { host: address.slice(0, colon).replace(/[[\]]/g, ''), port: Number(address.slice(colon + 1)) };
 }
 
-async function through(url: URL, address: string): Promise<Socket> {
+async function through(url: URL, address: string, timeout: number): Promise<Socket> {
   const proxy = { type: 5 as const, ...split(url.host), userId: decodeURIComponent(url.username), password: decodeURIComponent(url.password) };
-  return (await SocksClient.createConnection({ proxy, command: 'connect', destination: split(address), timeout: TIMEOUT })).socket;
+  return (await SocksClient.createConnection({ proxy, command: 'connect', destination: split(address), timeout })).socket;
 }
 
 export class Dialer {
   readonly credentials: Credentials;
   closed = false;
   readonly #open = new Set<Frames>();
+  readonly #patience = new Map<string, number>();
 
   constructor(readonly settings: Settings) {
     this.credentials = new Credentials(settings);
   }
 
-  async dial({ address, voter }: Target, protocol: string): Promise<Frames> {
-    const way = this.settings.proxy ? { socket: await through(new URL(this.settings.proxy), address) } : split(address);
+  /** A balancer may have chosen a node that hangs, so any address but a voter's gets only twice as long as its last dial took. */
+  async dial(target: Target, protocol: string): Promise<Frames> {
+    const began = performance.now();
+    try {
+      return await this.#authenticate(target, protocol, target.voter ? TIMEOUT : (this.#patience.get(nameOf(target)) ?? LEAST_PATIENCE));
+    } finally {
+      this.#patience.set(nameOf(target), Math.min(Math.max(2 * (performance.now() - began), LEAST_PATIENCE), TIMEOUT));
+    }
+  }
+
+  async #authenticate({ address, voter }: Target, protocol: string, patience: number): Promise<Frames> {
+    const way = this.settings.proxy ? { socket: await through(new URL(this.settings.proxy), address, patience) } : split(address);
     const socket = connect({ ...way, secureContext: this.credentials.context(), ALPNProtocols: [protocol], checkServerIdentity: () => undefined });
     const frames = new Frames(socket.setNoDelay());
     this.#open.add(frames);
     // Whoever reads gets the error too.
     for (const event of ['error', 'close']) socket.on(event, () => this.#open.delete(frames));
-    const timer = setTimeout(() => frames.close('it does not answer'), TIMEOUT);
+    const timer = setTimeout(() => frames.close('it does not answer'), patience);
     try {
       if (this.closed) throw new Error('the client is closed');
       await once(socket, 'secureConnect');

@@ -9,7 +9,7 @@ export abstract class TallyError extends Error {
 export class RefusedError extends TallyError {
   /**
    * @param code one of docs/ledger.md, such as "overdraft"
-   * @param receipt a payment that the ledger refused is in the log too
+   * @param receipt a payment that the ledger refused is in the log too; to try it again, give this index as after
    */
   constructor(readonly code: string, detail: string, readonly receipt?: Receipt) {
     super(`${code}: ${detail}`);
@@ -21,7 +21,7 @@ export class RetryableError extends TallyError {}
 
 /** The payment may or may not be booked. Send it again unchanged, with this error's id, so that both tries have one outcome. */
 export class UnknownOutcomeError extends TallyError {
-  /** @param id undefined once the voters no longer take it. The reference alone then keeps the payment from being booked twice. */
+  /** @param id undefined once no voter takes it. The reference alone then keeps the payment from being booked twice. */
   constructor(message: string, readonly id: string | undefined) {
     super(message);
   }

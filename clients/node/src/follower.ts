@@ -3,10 +3,10 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { create, toBinary } from '@bufbuild/protobuf';
 import { Accounts } from './accounts.js';
 import { type Target, nameOf } from './dialer.js';
-import { RefusedError, TallyError } from './errors.js';
+import { TallyError } from './errors.js';
 import type { Posting } from './movements.js';
 import { NodeError, PERMISSION_DENIED } from './node.js';
-import { type Nodes, PAUSE, failureOf, isLie, warnIfLie } from './nodes.js';
+import { Denials, type Nodes, PAUSE, failureOf, isLie, warnIfLie } from './nodes.js';
 import { FollowRequestSchema } from './tally/v1/follow_pb.js';
 import { Updates } from './updates.js';
 import type { Genesis } from './verify/genesis.js';
@@ -35,6 +35,7 @@ export class Follower {
   readonly #accounts: Accounts;
   /** What each node has done wrong since one last moved on. */
   readonly #problems = new Map<string, unknown>();
+  #denials = new Denials();
   #moved = 0;
   #newestTime = 0n;
 
@@ -45,6 +46,7 @@ export class Follower {
   #movedOn(): void {
     this.#moved = performance.now();
     this.#problems.clear();
+    this.#denials = new Denials();
   }
 
   /** It ends once all nodes have lied, or all have failed and the timeout has passed with no progress. */
@@ -62,13 +64,17 @@ export class Follower {
         this.#problems.set(nameOf(target), error);
         warnIfLie(target, error);
         if (error instanceof NodeError && error.code === PERMISSION_DENIED) {
-          if (target.voter) throw new RefusedError('denied', error.message);
-          denied = true;
-          continue;
+          this.#denials.hear(target, error);
+          if (!denied) {
+            denied = true;
+            continue;
+          }
         }
       }
-      const hopeless = [...this.#problems.values()].every(isLie) || performance.now() - this.#moved > this.timeout;
-      if (hopeless && targets.every((each) => this.#problems.has(nameOf(each)))) throw failureOf(this.#problems);
+      if (targets.every((each) => this.#problems.has(nameOf(each)))) {
+        this.nodes.allFailed(targets);
+        if ([...this.#problems.values()].every(isLie) || performance.now() - this.#moved > this.timeout) throw failureOf(this.#problems);
+      }
       await sleep(Math.min(PAUSE + performance.now() - this.#moved, MAX_PAUSE));
     }
   }
@@ -76,9 +82,10 @@ export class Follower {
   async *#follow(target: Target): AsyncGenerator<Posting, void> {
     const [accounts, request] = [this.#accounts, create(FollowRequestSchema, this.#accounts.request())];
     const frames = await this.nodes.dialer.stream(target, 'LedgerService/Follow', toBinary(FollowRequestSchema, request));
-    const [updates, began] = [new Updates(this.nodes.node(target), frames, request.minIndex), performance.now()];
+    const updates = new Updates(this.nodes.node(target), frames, request.minIndex);
+    let current = performance.now(); // Up to then, the node is known to have held nothing back.
     try {
-      for (let logTime = 0n, ticked = began; ; ) {
+      for (let logTime = 0n, ticked = current; ; ) {
         const [tail, update] = await updates.next();
         const before = accounts.proved();
         let further = false;
@@ -87,6 +94,7 @@ export class Follower {
           for await (const posting of accounts.take(update, updates)) {
             yield posting;
             this.#movedOn(); // The time that the caller took is no node's fault.
+            current = this.#moved;
           }
           further = accounts.waitingAt(before) <= Math.max(0, waiting - LEAST_ROWS);
         }
@@ -94,9 +102,11 @@ export class Follower {
         if (further || (logTime > this.#newestTime && tail.size <= before + IDLE_ENTRIES)) {
           if (logTime > this.#newestTime) this.#newestTime = logTime;
           this.#movedOn();
+          // A certificate proves the log idle only until its own time. A wrong clock here costs only a change of node.
+          current = Math.max(current, this.#moved - (further ? 0 : Math.max(0, Date.now() - Number(logTime))));
         }
         if (performance.now() - ticked > CUT_OFF_AFTER) throw new Error('its log stands still');
-        if (performance.now() - Math.max(began, this.#moved) > HOLDING_BACK_AFTER) throw new Error('it holds entries back');
+        if (performance.now() - current > HOLDING_BACK_AFTER) throw new Error('it holds entries back');
       }
     } finally {
       frames.close();

@@ -33,6 +33,7 @@ export async function* history(nodes: Nodes, timeout: number, { account, floor, 
   for (const starts = [start]; starts.length; ) {
     const stretch = { account, floor, start: starts[starts.length - 1], limit };
     let page = await nodes.ask(nodes.readers(), timeout, (node) => read(node, stretch));
+    if (page.before >= floor && page.movements.length < limit) nodes.moveOn(); // A learner could cut every page to one movement.
     if (page.unlined) {
       const advice = `read them with tally history, and follow from the cursor ${nodes.trust.genesis.cluster}:${page.before + 1n}`;
       throw new RefusedError('invalid', `entries ${floor} to ${page.before} are from before the cluster proved movements; ${advice}`);

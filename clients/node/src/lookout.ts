@@ -13,10 +13,10 @@ export async function lookOut(nodes: Nodes, stranded: () => boolean): Promise<vo
   let longest: Tree | undefined;
   while (!nodes.dialer.closed) {
     await sleep(INTERVAL, undefined, { ref: false });
+    if (stranded() || nodes.lost) await findVoters(nodes);
     const recent = longest;
     longest = nodes.trust.longest;
     try {
-      if (stranded()) await findVoters(nodes);
       // The anchor comes last, since a node that has pruned it can still expose a fork in the others.
       if (anchor && recent && longest && anchor.size !== longest.size) await crossCheck(nodes, new Set([longest, recent, anchor]));
       anchor = longest;
@@ -27,12 +27,14 @@ export async function lookOut(nodes: Nodes, stranded: () => boolean): Promise<vo
 }
 
 /** A seat's new holder may answer at the old address, so any node will do. A retired one still answers, so only news ends the search. */
-function findVoters(nodes: Nodes): Promise<void> {
+async function findVoters(nodes: Nodes): Promise<void> {
   const [known, anybody] = [nodes.trust.membership.epoch, nodes.everybody().map(({ address }) => ({ address }))];
-  return nodes.ask(anybody, PATIENCE, async (node) => {
+  const search = nodes.ask(anybody, PATIENCE, async (node) => {
     await node.learnHandovers();
     if (nodes.trust.membership.epoch === known) throw new Error('it knows of no other voters');
   });
+  await Promise.allSettled([search]); // Whoever still fails asks for another.
+  nodes.lost = false;
 }
 
 function crossCheck(nodes: Nodes, logs: Set<Tree>): Promise<void> {

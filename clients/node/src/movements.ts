@@ -1,9 +1,11 @@
 // Describes proved lines, from the bytes of the commands that made them.
+import { IN_ASSETS, REFERENCED, RETRY, TRANSFER } from './payment.js';
 import type { Entry } from './tally/v1/common_pb.js';
 import type { Line } from './tally/v1/proof_pb.js';
 import { Decoder, EMPTY, view } from './verify/wire.js';
 
-const [OPEN, TRANSFER, LEGS, HOLD, RETURN, REFERENCED] = [1, 2, 3, 4, 8, 14];
+const [LEGS, HOLD, RETURN] = [3, 4, 8];
+const OPENS = [1, 26];
 const ENDS_OF_HOLDS = [5, 6, 20, 21];
 /** The bytes before the command, in a file's line and in a run's. */
 const LINE_HEADS: Record<number, number> = { 16: 44, 18: 16 };
@@ -45,14 +47,15 @@ export function movement(account: bigint, index: bigint, timeMs: bigint, { chang
   const d = new Decoder(command, 1);
   let [operation, reference] = [d.u8(), ''];
   if (operation in LINE_HEADS) operation = d.skip(LINE_HEADS[operation]).u8();
-  if (operation === REFERENCED) [reference, operation] = [d.text(), d.skip(8).u8()];
+  if (operation === REFERENCED || operation === RETRY) [reference, operation] = [d.skip(operation === RETRY ? 8 : 0).text(), d.skip(8).u8()];
+  if (operation === IN_ASSETS) operation = d.u8();
   const counterparty = counterpartyOf(account, operation, d, result);
   // The copy lets go of the answer that the attachment lies in.
   return { ...proved, hidden: false, submitter, reference, counterparty, attachment: new Uint8Array(attachment), memo: view(attachment).toString() };
 }
 
 function counterpartyOf(account: bigint, operation: number, d: Decoder, result: Uint8Array): bigint | undefined {
-  if (operation === OPEN) {
+  if (OPENS.includes(operation)) {
     const [first, count, from, amount] = [d.u64(), d.u32(), d.skip(1).u64(), d.i64()];
     if (amount === 0n || (account === from && count > 1)) return undefined;
     return account === from ? first : from;

@@ -9,7 +9,7 @@ import { State } from './verify/state.js';
 import type { Trust } from './verify/trust.js';
 import { Decoder, EMPTY, concat, text, u64 } from './verify/wire.js';
 
-export const [PERMISSION_DENIED, OUT_OF_RANGE, UNAVAILABLE] = [7, 11, 14];
+export const [INVALID_ARGUMENT, PERMISSION_DENIED, OUT_OF_RANGE, UNIMPLEMENTED, UNAVAILABLE] = [3, 7, 11, 12, 14];
 /** A node itself gives up waiting for freshness after five seconds. */
 const SILENCE = 12_000;
 const LEAST_LIFE = 1000;

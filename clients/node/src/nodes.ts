@@ -24,8 +24,19 @@ export function failureOf(problems: Map<string, unknown>): Error {
   return [...problems.values()].some(isLie) ? new UnverifiedError(`no answer verifies: ${why}`) : new RetryableError(`no node could answer: ${why}`);
 }
 
+/** No proof covers a denial, so it takes the word of two voters. */
+export class Denials {
+  readonly #voters = new Set<string>();
+
+  hear({ voter }: Target, error: unknown): void {
+    if (voter && this.#voters.add(voter).size > 1) throw new RefusedError('denied', messageOf(error));
+  }
+}
+
 export class Nodes {
   readonly trust: Trust;
+  /** All nodes of a read have failed, and they may be voters that have retired. */
+  lost = false;
   readonly #known = new Map<string, Node>();
   #favourite = '';
 
@@ -43,15 +54,31 @@ export class Nodes {
     return this.trust.membership.seats.map(({ address, identity }) => ({ address, voter: identity }));
   }
 
+  /** The learners of the connection file, or else the voters. Those join the list if it names one that has retired. */
   readers(): Target[] {
     const { learners } = this.dialer.settings;
-    return learners.length ? learners.map((address) => ({ address })) : this.everybody();
+    return learners.length && !learners.some((address) => this.trust.hasLeft(address)) ? learners.map((address) => ({ address })) : this.everybody();
   }
 
   everybody(): Target[] {
     const { voters, learners } = this.dialer.settings;
     const all = [...this.voters(), ...[...voters, ...learners].map((address) => ({ address }))];
     return all.filter((target) => all.find(({ address }) => address === target.address) === target);
+  }
+
+  allFailed(targets: Target[]): void {
+    this.lost ||= this.voters().some((voter) => targets.some(({ address }) => address === voter.address));
+  }
+
+  /** Has the next read start at another node than the one that answered last. */
+  moveOn(): void {
+    const readers = this.#inTurn(this.readers());
+    this.#favourite = nameOf(readers[1 % readers.length]);
+  }
+
+  #inTurn(targets: Target[]): Target[] {
+    const first = Math.max(0, targets.map(nameOf).indexOf(this.#favourite));
+    return [...targets.slice(first), ...targets.slice(0, first)];
   }
 
   checkUsable(): void {
@@ -62,7 +89,7 @@ export class Nodes {
   /** Returns the first answer that verifies. */
   async ask<T>(targets: Target[], timeout: number, question: Question<T>): Promise<T> {
     const race = new Race(this, question);
-    race.enter([...targets.filter((target) => nameOf(target) === this.#favourite), ...targets]);
+    race.enter(this.#inTurn(targets));
     const { target, answer } = await race.run(performance.now() + timeout);
     this.#favourite = nameOf(target);
     return answer;
@@ -85,6 +112,8 @@ class Race<T> {
   readonly #waiting: { target: Target; notBefore: number }[] = [];
   readonly #ended: ({ target: Target; answer: T } | { target: Target; error: unknown })[] = [];
   readonly #problems = new Map<string, unknown>();
+  readonly #failures = new Map<string, Target>();
+  readonly #denials = new Denials();
   #wake: (() => void) | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly question: Question<T>) {}
@@ -133,12 +162,13 @@ class Race<T> {
     warnIfLie(target, error);
     const code = error instanceof NodeError ? error.code : 0;
     if (!target.voter && (code === UNAVAILABLE || error instanceof ProofError)) this.nodes.node(target).tryAnotherConnection();
-    if (code === PERMISSION_DENIED && target.voter) throw new RefusedError('denied', messageOf(error));
+    if (code === PERMISSION_DENIED) this.#denials.hear(target, error);
     if (code === PERMISSION_DENIED || code === OUT_OF_RANGE) {
-      this.enter(this.nodes.voters()); // A learner's refusal proves nothing, and a voter may have what it has pruned.
+      this.enter(this.nodes.voters()); // Only they can deny a read, and one may have what this node has pruned.
     } else if (!isLie(error)) {
-      if (target.voter) this.enter(this.nodes.voters()); // Its seat may have moved meanwhile.
+      if (target.voter || this.nodes.trust.hasLeft(target.address)) this.enter(this.nodes.voters()); // Its seat may have moved meanwhile.
       this.#waiting.push({ target, notBefore: performance.now() + PAUSE });
     }
+    if (this.#failures.set(nameOf(target), target).size === this.#problems.size) this.nodes.allFailed([...this.#failures.values()]);
   }
 }

@@ -4,7 +4,8 @@ import { concat, i64, sized, text, u64, u8, utf8 } from './verify/wire.js';
 const UNDATED = -62_135_596_800_000n;
 const MAX_REFERENCE = 128;
 const ID = /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/i;
-const [ENCODING, REFERENCED, TRANSFER] = [2, 14, 2];
+const ENCODING = 2;
+export const [TRANSFER, REFERENCED, RETRY, IN_ASSETS] = [2, 14, 23, 24];
 
 /** A transfer under a reference. The ledger books an owner's reference once, however often it is sent. */
 export interface Payment {
@@ -18,7 +19,11 @@ export interface Payment {
   date?: Date;
   /** The name that must own the credited account. */
   payee?: string;
+  /** The asset that both accounts must hold, such as EUR. */
+  asset?: string;
   memo?: string;
+  /** To try a refused reference again: the index of the receipt of its last refusal. */
+  after?: bigint;
   /** That of an UnknownOutcomeError. All calls with one id and payment are one entry, with one outcome. */
   id?: string | undefined;
 }
@@ -36,7 +41,8 @@ export function unicode(what: string, value: string): Buffer {
   return utf8(value);
 }
 
-export function encodePayment({ from, to, amount, reference, date, payee = '', memo = '', id, ...unknown }: Payment): [command: Buffer, memo: Buffer] {
+export function encodePayment(payment: Payment): [command: Buffer, memo: Buffer] {
+  const { from, to, amount, reference, date, payee = '', asset = '', memo = '', after = 0n, id, ...unknown } = payment;
   // A misspelt payee or date would silently drop a safeguard.
   for (const name in unknown) throw new TypeError(`a payment has no field ${name}`);
   if (whole('from', from) === whole('to', to)) throw new RangeError('a payment needs two different accounts');
@@ -47,6 +53,9 @@ export function encodePayment({ from, to, amount, reference, date, payee = '', m
   if (!/^([a-z0-9][\w.@-]{0,63})?$/i.test(payee)) throw new RangeError('the payee must be a name of 1 to 64 letters, digits and . _ @ -');
   if (date !== undefined && !(date instanceof Date && date.getTime() > 0)) throw new RangeError('the date must be a Date after the start of 1970');
   if (id !== undefined && !(typeof id === 'string' && ID.test(id))) throw new RangeError('the id must be a UUID of version 7');
-  const head = [u8(ENCODING, REFERENCED), sized(name), i64(date ? BigInt(date.getTime()) : UNDATED)];
-  return [concat(...head, u8(TRANSFER), u64(from), u64(to), i64(whole('the amount', amount, 1n, 63n)), text(payee)), unicode('the memo', memo)];
+  if (typeof asset !== 'string' || !/^[A-Z0-9]{0,12}$/.test(asset)) throw new RangeError('the asset must be up to 12 capital letters and digits, such as EUR');
+  const head = whole('after', after) ? [u8(ENCODING, RETRY), u64(after)] : [u8(ENCODING, REFERENCED)];
+  const transfer = [u8(TRANSFER), u64(from), u64(to), i64(whole('the amount', amount, 1n, 63n)), text(payee)];
+  const checked = asset ? [u8(IN_ASSETS), ...transfer, text(asset)] : transfer;
+  return [concat(...head, sized(name), i64(date ? BigInt(date.getTime()) : UNDATED), ...checked), unicode('the memo', memo)];
 }

@@ -8,6 +8,7 @@ import { Decoder, HASH, base64 } from './verify/wire.js';
 
 const CODES = ['ok', 'malformed', 'invalid', 'denied', 'no_account', 'exists', 'overdraft', 'overflow', 'full', 'duplicate'].concat(
   ['reference_reused', 'too_old', 'wrong_asset', 'wrong_payee', 'frozen', 'closed', 'reserved', 'no_hold', 'over_limit'],
+  ['no_payment', 'not_empty', 'out_of_turn', 'overlap', 'batch_changed', 'displaced', 'no_batch', 'unknown_owner'],
 );
 
 /** A command with the checked proof that it is in the log. */
@@ -69,7 +70,9 @@ export function conclude(entry: SavedEntry, result: Uint8Array): Receipt {
       throw new UnknownOutcomeError("too_old: the ledger has forgotten references of that date; look for it in the account's movements", entry.command.id);
     case 'reference_reused':
       throw new RefusedError(code, `entry ${first()} booked something else under this reference`, new Receipt(entry, result));
-    default:
-      throw new RefusedError(code, `the ledger refused the payment in entry ${entry.index}`, new Receipt(entry, result));
+    default: {
+      const why = code === 'displaced' ? 'this try does not name the last refusal of its reference' : 'the ledger refused the payment';
+      throw new RefusedError(code, `${why}; to try again, send it with after: ${entry.index}n`, new Receipt(entry, result));
+    }
   }
 }

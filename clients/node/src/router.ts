@@ -145,11 +145,12 @@ export class Router {
   }
 
   #refused(route: Route, call: Call, { refusal, detail }: Outcome, now: number): void {
-    call.expired = refusal === Refusal.UNKNOWN;
-    if (call.expired) return this.#fail(call, `${detail}; if it was sent just now, check this host's clock`);
+    if (refusal === Refusal.UNKNOWN && call.noteRefuser(route.voter)) {
+      return this.#fail(call, `${detail}; if it was sent just now, check this host's clock`);
+    }
     if (refusal === Refusal.CLASH || refusal === Refusal.INVALID) return this.#fail(call, detail);
     if ([Refusal.FULL, Refusal.WINDOW_FULL, Refusal.CHECKSUM].includes(refusal)) call.moveTo(this.#toResend, now);
-    else this.#leave(route, now); // It is unavailable, or its receipt is of a retired membership.
+    else this.#leave(route, now); // It is unavailable, does not take the id, or has given a receipt of a retired membership.
     this.problems.set(route.voter, detail);
     route.pausedUntil = now + PAUSE;
   }

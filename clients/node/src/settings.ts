@@ -33,7 +33,8 @@ export function readSettings(place: string): Settings {
   const file = resolve(place, statSync(place).isDirectory() ? 'connection.json' : '');
   try {
     const { version, genesis: genesisFile, credential, ca, proxy = '', learners, voters, ...unknown } = JSON.parse(readText(file)) as Fields;
-    demand(Object.keys(unknown).length === 0, `these fields are unknown: ${Object.keys(unknown).join(', ')}`);
+    const odd = Object.keys(unknown).filter((name) => name !== 'branches');
+    demand(odd.length === 0, `these fields are unknown: ${odd.join(', ')}`);
     demand(version === 1 && genesisFile && credential && ca, 'it needs version 1, and the fields genesis, credential and ca');
     demand(proxy === '' || isAddress(/^socks5:\/\/(?:.*@)?([^/]+)\/?$/.exec(proxy)?.[1] ?? ''), 'the proxy must look like socks5://host:port');
     const beside = (name: string): string => resolve(file, '..', name);

@@ -87,7 +87,8 @@ def check(r: Request) -> str:
 
 def payment(r: Request) -> dict[str, Any]:
     date = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=r.number("date_ms")) if r["date_ms"] else None
-    return dict(source=r.number("from"), target=r.number("to"), amount=r.number("amount"), date=date, payee=r["payee"], memo=r["memo"])
+    numbers = dict(source=r.number("from"), target=r.number("to"), amount=r.number("amount"), after=r.number("after"))
+    return dict(numbers, date=date, payee=r["payee"], asset=r["asset"], memo=r["memo"])
 
 
 def exact(**fields: Any) -> dict[str, Any]:
@@ -133,6 +134,9 @@ async def run(r: Request) -> dict[str, Any]:
             account = exact(number=b.account, owner=b.owner, asset=b.asset, balance=b.balance, held=b.held, credit=b.credit)
             account |= exact(issuing=b.issuing, frozen=b.frozen, closed=b.closed, last=b.last_index)
             return exact(index=b.verified_index, account=account)
+        case "asset":
+            asset = await handle.asset(r.number("account"))
+            return exact(text=asset.code, decimals=asset.decimals)
         case "follow":
             handles[r["id"]] = handle.follow(map(int, r["accounts"]), r["cursor"])
         case "next":
@@ -154,6 +158,8 @@ async def serve(r: Request) -> None:
         kinds: dict[type[Exception], str] = {ProofError: "unverified"} if r["op"] == "check" else KINDS
         kind = next((name for base, name in kinds.items() if isinstance(error, base)), "bug")
         answer = {"error": kind, "code": getattr(error, "code", ""), "text": getattr(error, "id", None), "message": repr(error)}
+        if isinstance(error, tally.RefusedError) and error.receipt:
+            answer["index"] = str(error.receipt.index)
     print(json.dumps(answer | {"id": r["id"]}), flush=True)
 
 

@@ -37,6 +37,12 @@ export class Trust {
     return this.#eras.findLast((era) => era.start <= index)?.membership.seats.some((seat) => seat.name === name) ?? false;
   }
 
+  /** Whether a voter has had an address, and none has it now. */
+  hasLeft(address: string): boolean {
+    const had = this.#eras.map((era) => era.membership.seats.some((seat) => seat.address === address));
+    return had.includes(true) && !had.at(-1);
+  }
+
   demandNewest(epoch: bigint): void {
     if (epoch !== this.membership.epoch) throw new RetiredError(`the membership of epoch ${epoch} has retired`);
   }

@@ -1,5 +1,6 @@
 """Pays, reads balances and follows movements in a Tally cluster, and verifies every answer. Start at Tally."""
 
+from ._asset import Asset
 from ._client import Tally
 from ._errors import RefusedError, RetryableError, TallyError, UnknownOutcomeError, UnverifiedError
 from ._movements import Movement, Posting
@@ -7,6 +8,7 @@ from ._receipt import Receipt
 from ._rows import Balance
 
 __all__ = [
+    "Asset",
     "Balance",
     "Movement",
     "Posting",

@@ -9,6 +9,7 @@ from ._receipt import Receipt, SavedEntry
 from .v1.common_pb2 import KIND_COMMAND
 from .v1.submit_pb2 import Command
 from .verify.leaves import MAX_PAYLOAD, digest_of, leaf, parse_id
+from .verify.membership import SEATS
 
 Queue = OrderedDict["Call", float]  # with the time at which each call joined it
 
@@ -28,7 +29,7 @@ def _given_id(id: str) -> bytes:
 class Call:
     """One payment on its way. It keeps its id at every voter, so it is logged at most once."""
 
-    __slots__ = ("expired", "future", "leaf", "message", "place", "result", "saved", "sent", "size")
+    __slots__ = ("future", "leaf", "message", "place", "refusers", "result", "saved", "sent", "size")
 
     def __init__(self, command: bytes, memo: bytes, submitter: str, id: str | None) -> None:
         self.size = len(command) + len(memo)
@@ -41,7 +42,7 @@ class Call:
         self.message = Command(id=id, data=command, attachment=memo, checksum=int.from_bytes(self.leaf[:8]), confirm=True)
         self.future: asyncio.Future[Receipt] = asyncio.get_running_loop().create_future()
         self.place: Queue | None = None
-        self.expired = False  # A voter no longer takes its id.
+        self.refusers: frozenset[str] = frozenset()  # the voters that do not take its id
         self.saved: SavedEntry | None = None
         self.result = b""  # one voter's word
 
@@ -52,11 +53,16 @@ class Call:
         if queue is not None:
             queue[self] = now
 
+    def note_refuser(self, voter: str) -> bool:
+        """Returns whether all voters in reach have refused its id. It is given up only once all three have, since any may hold it."""
+        again, self.refusers = voter in self.refusers, self.refusers | {voter}
+        return again or len(self.refusers) >= SEATS
+
     def failure(self, why: str) -> TallyError:
         """The error with which it ends when it gets no proved result. Only a payment that never left is known not to be booked."""
         if not self.sent:
             return RetryableError(f"the payment was not sent: {why}")
-        id = None if self.expired else self.message.id
+        id = None if len(self.refusers) >= SEATS else self.message.id
         if self.saved:
             return UnknownOutcomeError(f"entry {self.saved.position} is saved, but no two voters have confirmed its result: {why}", id)
         return UnknownOutcomeError(f"the payment may be booked: {why}", id)

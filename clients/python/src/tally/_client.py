@@ -6,9 +6,10 @@ from pathlib import Path
 from typing import Self
 
 from . import _reads
+from ._asset import Asset, read_asset
 from ._call import Call
 from ._dialer import Dialer
-from ._errors import RefusedError
+from ._errors import RefusedError, TallyError
 from ._follower import Follower
 from ._lookout import look_out
 from ._movements import Posting
@@ -50,20 +51,28 @@ class Tally:
         reference: str,
         date: datetime.date | None = None,
         payee: str = "",
+        asset: str = "",
         memo: str = "",
+        after: int = 0,
         id: str | None = None,
     ) -> Receipt:
         """Books a payment, or finds that it was booked before. Payments that are under way together may be booked in any order.
 
-        The ledger books an owner's reference once. A resend must have the same date. If a payee is given, it must own the target.
+        The ledger books an owner's reference once. A resend must have the same date. If a payee is given, it must own the target,
+        and if an asset is, both accounts must hold it. To try a refused reference again, give the index of the refusal's receipt as after.
         Raises RefusedError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling the call does not stop the payment.
         After an UnknownOutcomeError, give its id: all calls with one id and payment are one entry, with one outcome.
         """
         identity = self._nodes.dialer.credentials.identity
-        call = Call(encode_payment(source, target, amount, reference, date, payee), str.encode(memo), identity.name, id)
-        self._nodes.check_usable()
-        if "client" not in identity.roles:
-            raise RefusedError("denied", f"{identity.name} cannot pay: that takes the role client")
+        call = Call(encode_payment(source, target, amount, reference, date, payee, asset, after), str.encode(memo), identity.name, id)
+        try:
+            self._nodes.check_usable()
+            if "client" not in identity.roles:
+                raise RefusedError("denied", f"{identity.name} cannot pay: that takes the role client")
+        except TallyError as error:
+            if call.sent:
+                raise call.failure(str(error)) from None
+            raise
         if not self._paying:
             self._paying = [asyncio.create_task(task) for task in payment_tasks(self._nodes, self._router, self._timeout)]
         self._router.add(call)
@@ -81,6 +90,17 @@ class Tally:
         if found is None:
             raise RefusedError("no_account", f"account {account} is not open")
         return found
+
+    async def asset(self, account: int) -> Asset:
+        """Says what any open account holds, on the word of two voters.
+
+        Raises RefusedError with "no_account" if it is not open, and "invalid" if the cluster's upgrade is not finished.
+        """
+        whole("an account", account)
+        found = await self._nodes.ask_two_voters(self._timeout, lambda node: read_asset(node, account))
+        if isinstance(found, Asset):
+            return found
+        raise RefusedError(*found)
 
     def follow(self, accounts: Iterable[int], cursor: str = "") -> AsyncGenerator[Posting, None]:
         """Yields the proved movements of up to 100,000 accounts, in the log's order, with no gap and no repeat.

@@ -7,15 +7,19 @@ import ssl
 from typing import NamedTuple
 
 from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
 
 from ._settings import Settings
-from .verify.wire import sha256
+from .verify.wire import sha256, sized, text, u64
 
 log = logging.getLogger("tally")
 
 SUBMIT, READ, HTTP = "tally-submit/1", "tally-read/1", "http/1.1"
 _BACKDATED_SECONDS = 24 * 60 * 60
+_ROLES = ("voter", "learner", "client", "reader", "admin", "monitor", "notary", "viewer")
+_ONLY_MARKED = 1  # as the time of a name's revocation, which then covers no certificate
+_DATED = 1  # as a tenure: that of a renewal of a certificate that stated none
 
 
 class Identity(NamedTuple):
@@ -30,7 +34,16 @@ class Identity(NamedTuple):
         kinds = NameOID.COMMON_NAME, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.SERIAL_NUMBER
         name, roles, tenure = ([str(each.value) for each in certificate.subject.get_attributes_for_oid(kind)] for kind in kinds)
         issued = certificate.not_valid_before_utc.timestamp() + _BACKDATED_SECONDS
-        return Identity("".join(name), frozenset(roles), int(tenure[0]) if tenure else int(issued))
+        stated = int(tenure[0]) if tenure else _DATED
+        return Identity("".join(name), frozenset(roles), int(issued) if stated == _DATED else stated)
+
+
+def _fingerprint(certificate: x509.Certificate, holder: Identity) -> bytes:
+    """Gives the hash by which the log lists a key."""
+    who = f"{holder.name} ({','.join(role for role in _ROLES if role in holder.roles)})"
+    start = u64(int(certificate.not_valid_before_utc.timestamp()))
+    key = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return sha256(b"tally holder 1", text(who), text(f"{certificate.serial_number:x}"), start, sized(key))
 
 
 def _blocks(pem: str, label: str) -> list[str]:
@@ -87,14 +100,18 @@ class Credentials:
         context.load_verify_locations(cadata="\n".join(_blocks(ca, "CERTIFICATE")))
         return context
 
+    def _revocation_of(self, name: bytes) -> float:
+        return self._revoked.get(int.from_bytes(sha256(b"tally revoked name\0", name)[:16]), 0)
+
     def judge(self, der: bytes) -> Identity:
         """Accepts a server for its role, and not for its host name, so that it may stand behind a balancer."""
         certificate = x509.load_der_x509_certificate(der)
         node = Identity.of(certificate)
-        name_revoked = self._revoked.get(int.from_bytes(sha256(b"tally revoked name\0", node.name.encode())[:16]), 0)
-        # The time 1 only marks a name as used.
-        if certificate.serial_number in self._revoked or (name_revoked > 1 and node.tenure <= name_revoked):
+        name_revoked = self._revocation_of(node.name.encode())
+        if certificate.serial_number in self._revoked or (name_revoked > _ONLY_MARKED and node.tenure <= name_revoked):
             raise ConnectionError(f"the certificate of {node.name} is revoked")
+        if self._revocation_of(b"\0" + _fingerprint(certificate, node)):
+            raise ConnectionError(f"a renewal has replaced this key of {node.name}")
         if not node.roles & {"voter", "learner"}:
             raise ConnectionError(f"{node.name} answers there, and is neither a voter nor a learner")
         return node

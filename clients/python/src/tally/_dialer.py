@@ -1,6 +1,7 @@
 """Opens authenticated connections to the nodes of one cluster. An OSError means that another node should be tried."""
 
 import asyncio
+from time import monotonic
 from typing import NamedTuple
 
 from python_socks import ProxyError
@@ -10,7 +11,7 @@ from ._credentials import HTTP, Credentials
 from ._settings import Settings
 from .verify.wire import sized
 
-_TIMEOUT = 6
+_LEAST_PATIENCE, _TIMEOUT = 1, 6
 _MAX_ANSWER = 16 << 20
 
 
@@ -56,6 +57,7 @@ class Dialer:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self.credentials = Credentials(settings)
+        self._patience: dict[Target, float] = {}
 
     async def _connect(self, address: str, protocol: str) -> Frames:
         host, _, port = address.rpartition(":")
@@ -69,19 +71,27 @@ class Dialer:
         return Frames(*await asyncio.open_connection(sock=raw, ssl=context, server_hostname=host))
 
     async def dial(self, target: Target, protocol: str) -> Frames:
-        async with asyncio.timeout(_TIMEOUT):
-            frames = await self._connect(target.address, protocol)
-            try:
-                tls = frames.writer.get_extra_info("ssl_object")
-                peer = self.credentials.judge(tls.getpeercert(binary_form=True))
-                if target.voter and not (peer.name == target.voter and "voter" in peer.roles):
-                    raise ConnectionError(f"{peer.name} answers there, and not the voter {target.voter}")
-                if protocol != HTTP:
-                    await self._greet(frames)
-            except BaseException:
-                frames.close()
-                raise
-            return frames
+        """A balancer may have chosen a node that hangs, so any address but a voter's gets only twice as long as its last dial took."""
+        began = monotonic()
+        try:
+            async with asyncio.timeout(_TIMEOUT if target.voter else self._patience.get(target, _LEAST_PATIENCE)):
+                return await self._authenticate(target, protocol)
+        finally:
+            self._patience[target] = min(max(2 * (monotonic() - began), _LEAST_PATIENCE), _TIMEOUT)
+
+    async def _authenticate(self, target: Target, protocol: str) -> Frames:
+        frames = await self._connect(target.address, protocol)
+        try:
+            tls = frames.writer.get_extra_info("ssl_object")
+            peer = self.credentials.judge(tls.getpeercert(binary_form=True))
+            if target.voter and not (peer.name == target.voter and "voter" in peer.roles):
+                raise ConnectionError(f"{peer.name} answers there, and not the voter {target.voter}")
+            if protocol != HTTP:
+                await self._greet(frames)
+        except BaseException:
+            frames.close()
+            raise
+        return frames
 
     async def _greet(self, frames: Frames) -> None:
         """Names the cluster. The node answers with the reason why it refuses, or with none."""

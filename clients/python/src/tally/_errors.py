@@ -14,7 +14,7 @@ class RefusedError(TallyError):
     def __init__(self, code: str, detail: str, receipt: "Receipt | None" = None) -> None:
         super().__init__(code, detail)
         self.code = code
-        self.receipt = receipt  # A payment that the ledger refused is in the log too.
+        self.receipt = receipt  # A payment that the ledger refused is in the log too. To try it again, give this index as after.
 
     def __str__(self) -> str:
         return ": ".join(self.args)
@@ -29,7 +29,7 @@ class UnknownOutcomeError(TallyError):
 
     def __init__(self, message: str, id: str | None = None) -> None:
         super().__init__(message)
-        self.id = id  # None once the voters no longer take it. The reference alone then keeps the payment from being booked twice.
+        self.id = id  # None once no voter takes it. The reference alone then keeps the payment from being booked twice.
 
 
 class UnverifiedError(TallyError):

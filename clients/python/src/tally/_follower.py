@@ -5,15 +5,15 @@ import itertools
 import re
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing, closing
-from time import monotonic
+from time import monotonic, time
 
 from ._accounts import Accounts
 from ._credentials import HTTP, log
 from ._dialer import Target
-from ._errors import RefusedError, RetryableError, UnverifiedError
+from ._errors import RetryableError, UnverifiedError
 from ._movements import Posting
 from ._node import PERMISSION_DENIED, NodeError
-from ._nodes import PAUSE, Nodes, is_lie
+from ._nodes import PAUSE, Denials, Nodes, is_lie
 from ._updates import Updates
 from .verify.genesis import Genesis
 from .verify.wire import ProofError
@@ -49,6 +49,7 @@ class Follower:
     def _moved_on(self) -> None:
         self._moved = monotonic()
         self._problems: dict[Target, Exception] = {}
+        self._denials = Denials()
 
     async def postings(self) -> AsyncGenerator[Posting, None]:
         """It ends once all nodes have lied, or all have failed and the timeout has passed with no progress."""
@@ -68,16 +69,19 @@ class Follower:
                 if is_lie(error):
                     log.warning("an update of %s failed verification: %s", target.address, error)
                 elif isinstance(error, NodeError) and error.code == PERMISSION_DENIED:
-                    if target.voter:
-                        raise RefusedError("denied", str(error)) from None
-                    denied = True
-                    continue
+                    self._denials.hear(target, error)
+                    if not denied:
+                        denied = True
+                        continue
             self._check_patience(targets)
             await asyncio.sleep(min(PAUSE + monotonic() - self._moved, _MAX_PAUSE))
 
     def _check_patience(self, targets: list[Target]) -> None:
+        if not set(targets) <= self._problems.keys():
+            return
+        self._nodes.all_failed(targets)
         lies = [is_lie(error) for error in self._problems.values()]
-        if set(targets) <= self._problems.keys() and (all(lies) or monotonic() - self._moved > self._timeout):
+        if all(lies) or monotonic() - self._moved > self._timeout:
             why = "; ".join(f"{target.address}: {error!r}" for target, error in self._problems.items())
             raise UnverifiedError(f"no update verifies: {why}") if any(lies) else RetryableError(f"no node moves on: {why}")
 
@@ -86,7 +90,7 @@ class Follower:
         with closing(await self._nodes.dialer.dial(target, HTTP)) as frames:
             await self._nodes.dialer.start_stream(frames, "LedgerService/Follow", request.SerializeToString())
             updates, log_time = Updates(self._nodes.node(target), frames, request.min_index), 0
-            began = ticked = monotonic()
+            current = ticked = monotonic()  # Up to the first, the node is known to have held nothing back.
             while True:
                 self._nodes.check_usable()
                 tail, update = await updates.next()
@@ -95,13 +99,16 @@ class Follower:
                     waiting = accounts.waiting_at(before)
                     async for posting in accounts.take(update, updates):
                         yield posting
+                        current = monotonic()
                     further = accounts.waiting_at(before) <= max(0, waiting - _LEAST_ROWS)
                 if further or tail.time > log_time:
                     log_time, ticked = max(log_time, tail.time), monotonic()
                 if further or (log_time > self._newest_time and tail.log.size <= before + _IDLE_ENTRIES):
                     self._newest_time = max(self._newest_time, log_time)
                     self._moved_on()
+                    # A certificate proves the log idle only until its own time. A wrong clock here costs only a change of node.
+                    current = max(current, monotonic() - (0 if further else max(0, time() - log_time / 1000)))
                 if monotonic() - ticked > _CUT_OFF_AFTER:
                     raise ConnectionError("its log stands still")
-                if monotonic() - max(began, self._moved) > _HOLDING_BACK_AFTER:
+                if monotonic() - current > _HOLDING_BACK_AFTER:
                     raise ConnectionError("it holds entries back")

@@ -32,6 +32,8 @@ async def history(nodes: Nodes, timeout: float, account: int, floor: int, last: 
     while starts:
         question = partial(_read, account=account, start=starts[-1], floor=floor, limit=page_size)
         page = await nodes.ask(nodes.readers(), timeout, question)
+        if page.before >= floor and len(page.movements) < page_size:
+            nodes.move_on()  # A learner could cut every page to one movement.
         if page.unlined:
             advice = f"read them with tally history, and follow from the cursor {nodes.trust.genesis.cluster}:{page.before + 1}"
             raise RefusedError("invalid", f"entries {floor} to {page.before} are from before the cluster proved movements; {advice}")

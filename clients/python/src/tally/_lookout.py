@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 
 from . import _reads
 from ._credentials import log
@@ -20,10 +21,10 @@ async def look_out(nodes: Nodes, stranded: Callable[[], bool]) -> None:
     longest: Merkle | None = None
     while True:
         await asyncio.sleep(_INTERVAL)
+        if stranded() or nodes.lost:
+            await _find_voters(nodes)
         try:
-            if stranded():
-                await _find_voters(nodes)
-            elif nodes.trust.longest:
+            if nodes.trust.longest:
                 recent, longest = longest, nodes.trust.longest.log
                 if anchor and recent and anchor != longest:
                     # The anchor comes last, since a node that has pruned it can still expose a fork in the others.
@@ -42,7 +43,9 @@ async def _find_voters(nodes: Nodes) -> None:
         if nodes.trust.membership.epoch == known:
             raise ConnectionError("it knows of no other voters")
 
-    await nodes.ask([Target(target.address) for target in nodes.everybody()], _PATIENCE, news)
+    with suppress(TallyError):  # Whoever still fails asks for another search.
+        await nodes.ask([Target(target.address) for target in nodes.everybody()], _PATIENCE, news)
+    nodes.lost = False
 
 
 async def _cross_check(nodes: Nodes, logs: Iterable[Merkle]) -> None:

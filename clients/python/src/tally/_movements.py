@@ -3,12 +3,13 @@
 from dataclasses import dataclass
 from datetime import datetime
 
-from ._payment import EPOCH, MILLISECOND
+from ._payment import EPOCH, IN_ASSETS, MILLISECOND, REFERENCED, RETRY, TRANSFER
 from .v1.common_pb2 import Entry
 from .v1.proof_pb2 import Line
 from .verify.wire import Decoder
 
-_OPEN, _TRANSFER, _LEGS, _HOLD, _RETURN, _REFERENCED = 1, 2, 3, 4, 8, 14
+_LEGS, _HOLD, _RETURN = 3, 4, 8
+_OPENS = (1, 26)
 _ENDS_OF_HOLDS = (5, 6, 20, 21)
 _LINE_HEADS = {16: 44, 18: 16}  # the bytes before the command, in a file's line and in a run's
 _HOLD_ACCOUNTS_IN_RESULT = 18
@@ -53,20 +54,22 @@ def movement(account: int, index: int, time_ms: int, line: Line, entry: Entry | 
     operation, reference = d.u8(), ""
     if operation in _LINE_HEADS:
         operation = d.skip(_LINE_HEADS[operation]).u8()
-    if operation == _REFERENCED:
-        reference, operation = d.text(), d.skip(8).u8()
+    if operation in (REFERENCED, RETRY):
+        reference, operation = d.skip(8 if operation == RETRY else 0).text(), d.skip(8).u8()
+    if operation == IN_ASSETS:
+        operation = d.u8()
     return Movement(*proved, False, entry.submitter, reference, _counterparty(account, operation, d, entry.result), entry.attachment)
 
 
 def _counterparty(account: int, operation: int, d: Decoder, result: bytes) -> int | None:
-    if operation == _OPEN:
+    if operation in _OPENS:
         first, count, source, amount = d.u64(), d.u32(), d.skip(1).u64(), d.i64()
         if amount == 0 or (account == source and count > 1):
             return None
         return first if account == source else source
     if operation == _RETURN:  # The payment's submitter and reference come before its accounts.
         d.skip(d.u32()).skip(d.u32() + 8)
-    if operation in (_TRANSFER, _HOLD, _RETURN):
+    if operation in (TRANSFER, _HOLD, _RETURN):
         return d.u64() ^ d.u64() ^ account
     if operation == _LEGS:
         legs = [(d.u64(), d.u64(), d.skip(8).sized()) for _ in range(d.u32())]

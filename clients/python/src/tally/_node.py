@@ -18,7 +18,7 @@ from .verify.wire import Decoder, ProofError, text, u64
 
 M = TypeVar("M", bound=Message)
 
-PERMISSION_DENIED, OUT_OF_RANGE, UNAVAILABLE = 7, 11, 14
+INVALID_ARGUMENT, PERMISSION_DENIED, OUT_OF_RANGE, UNIMPLEMENTED, UNAVAILABLE = 3, 7, 11, 12, 14
 _LEAST_LIFE = 1
 _SILENCE = 12  # A node itself gives up waiting for freshness after five seconds.
 

@@ -24,10 +24,23 @@ def is_lie(error: Exception) -> bool:
     return isinstance(error, ProofError) and not isinstance(error, RetiredError)
 
 
+class Denials:
+    """No proof covers a denial, so it takes the word of two voters."""
+
+    def __init__(self) -> None:
+        self._voters: set[str] = set()
+
+    def hear(self, target: Target, error: Exception) -> None:
+        self._voters |= {target.voter} - {""}
+        if len(self._voters) > 1:
+            raise RefusedError("denied", str(error)) from None
+
+
 class Nodes:
     def __init__(self, dialer: Dialer) -> None:
         self.dialer = dialer
         self.trust = Trust(dialer.settings.genesis)
+        self.lost = False  # All nodes of a read have failed, and they may be voters that have retired.
         self._known: dict[Target, Node] = {}
         self._favourite = Target("")
         self._closed = False
@@ -41,13 +54,27 @@ class Nodes:
         return [Target(seat.address, seat.identity) for seat in self.trust.membership.seats]
 
     def readers(self) -> list[Target]:
-        return [Target(address) for address in self.dialer.settings.learners] or self.everybody()
+        """The learners of the connection file, or else the voters. Those join the list if it names one that has retired."""
+        learners = self.dialer.settings.learners
+        return [Target(address) for address in learners] if learners and not any(map(self.trust.has_left, learners)) else self.everybody()
 
     def everybody(self) -> list[Target]:
         targets = {voter.address: voter for voter in self.voters()}
         for address in self.dialer.settings.voters + self.dialer.settings.learners:
             targets.setdefault(address, Target(address))
         return list(targets.values())
+
+    def all_failed(self, targets: Iterable[Target]) -> None:
+        self.lost |= not {target.address for target in targets}.isdisjoint(voter.address for voter in self.voters())
+
+    def move_on(self) -> None:
+        """Has the next read start at another node than the one that answered last."""
+        readers = self._in_turn(self.readers())
+        self._favourite = readers[1 % len(readers)]
+
+    def _in_turn(self, targets: list[Target]) -> list[Target]:
+        first = targets.index(self._favourite) if self._favourite in targets else 0
+        return targets[first:] + targets[:first]
 
     def check_usable(self) -> None:
         if self.trust.conflict:
@@ -59,7 +86,7 @@ class Nodes:
     async def ask(self, targets: list[Target], timeout: float, question: Question[T]) -> T:
         """Returns the first answer that verifies."""
         race = _Race(self, question)
-        race.enter(sorted(targets, key=lambda target: target != self._favourite))
+        race.enter(self._in_turn(targets))
         try:
             self._favourite, answer = await race.run(monotonic() + timeout)
             return answer
@@ -92,6 +119,8 @@ class _Race(Generic[T]):
         self._running: dict[asyncio.Future[T], Target] = {}
         self._waiting: deque[tuple[float, Target]] = deque()
         self._problems: dict[Target, str] = {}
+        self._failures: set[Target] = set()
+        self._denials = Denials()
         self._lied = False
 
     def enter(self, targets: Iterable[Target]) -> None:
@@ -129,17 +158,20 @@ class _Race(Generic[T]):
         code = error.code if isinstance(error, NodeError) else 0
         if not target.voter and (code == UNAVAILABLE or isinstance(error, ProofError)):
             self._nodes.node(target).try_another_connection()
-        if code == PERMISSION_DENIED and target.voter:
-            raise RefusedError("denied", str(error))
+        self._failures.add(target)
+        if code == PERMISSION_DENIED:
+            self._denials.hear(target, error)
         if code in (PERMISSION_DENIED, OUT_OF_RANGE):
-            self.enter(self._nodes.voters())  # A learner's refusal proves nothing, and a voter may have what it has pruned.
+            self.enter(self._nodes.voters())  # Only they can deny a read, and one may have what this node has pruned.
         elif is_lie(error):
             log.warning("an answer of %s failed verification: %s", target.address, error)
             self._lied = True
         else:
-            if target.voter:
+            if target.voter or self._nodes.trust.has_left(target.address):
                 self.enter(self._nodes.voters())  # Its seat may have moved meanwhile.
             self._waiting.append((monotonic() + PAUSE, target))
+        if len(self._failures) == len(self._problems):
+            self._nodes.all_failed(self._failures)
 
     def abandon(self) -> None:
         for attempt in self._running:

@@ -3,13 +3,16 @@
 import datetime
 import re
 
-from .verify.wire import i64, sized, text, u64
+from .verify.wire import i64, sized, text, u8, u64
 
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
 MILLISECOND = datetime.timedelta(milliseconds=1)
 _UNDATED = -62_135_596_800_000
 _REFERENCE = re.compile(rb"(?! )[^\x00-\x1f\x7f]{1,128}(?<! )")
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")
+_ASSET = re.compile(r"[A-Z0-9]{0,12}")
+TRANSFER, REFERENCED, RETRY, IN_ASSETS = 2, 14, 23, 24
+_ENCODING = 2
 
 
 def whole(what: str, value: int, least: int = 0, bits: int = 64) -> int:
@@ -30,7 +33,9 @@ def _milliseconds(date: datetime.date) -> int:
     return (time - EPOCH) // MILLISECOND
 
 
-def encode_payment(source: int, target: int, amount: int, reference: str, date: datetime.date | None, payee: str) -> bytes:
+def encode_payment(
+    source: int, target: int, amount: int, reference: str, date: datetime.date | None, payee: str, asset: str, after: int
+) -> bytes:
     if whole("an account", source) == whole("an account", target):
         raise ValueError("a payment needs two different accounts")
     name = str.encode(reference)
@@ -38,5 +43,10 @@ def encode_payment(source: int, target: int, amount: int, reference: str, date: 
         raise ValueError("the reference must have 1 to 128 bytes, no control character, and no space at either end")
     if payee and not _NAME.fullmatch(payee):
         raise ValueError("the payee must be a name of 1 to 64 letters, digits and . _ @ -")
-    transfer = b"\2" + u64(source) + u64(target) + i64(whole("the amount", amount, 1, 63)) + text(payee)
-    return b"\2\x0e" + sized(name) + i64(_UNDATED if date is None else _milliseconds(date)) + transfer
+    if not _ASSET.fullmatch(asset):
+        raise ValueError("the asset must be up to 12 capital letters and digits, such as EUR")
+    head = u8(RETRY) + u64(after) if whole("after", after) else u8(REFERENCED)
+    transfer = u8(TRANSFER) + u64(source) + u64(target) + i64(whole("the amount", amount, 1, 63)) + text(payee)
+    if asset:
+        transfer = u8(IN_ASSETS) + transfer + text(asset)
+    return u8(_ENCODING) + head + sized(name) + i64(_UNDATED if date is None else _milliseconds(date)) + transfer

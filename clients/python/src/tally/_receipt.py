@@ -11,6 +11,7 @@ from .verify.wire import HASH, to_base64
 
 _CODES = ["ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow", "full", "duplicate"]
 _CODES += ["reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit"]
+_CODES += ["no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner"]
 
 
 class SavedEntry(NamedTuple):
@@ -72,5 +73,6 @@ def conclude(entry: SavedEntry, result: bytes) -> Receipt:
     if code == "reference_reused":
         raise RefusedError(code, f"entry {first} booked something else under this reference", receipt)
     if code != "ok":
-        raise RefusedError(code, f"the ledger refused the payment in entry {entry.position}", receipt)
+        why = "this try does not name the last refusal of its reference" if code == "displaced" else "the ledger refused the payment"
+        raise RefusedError(code, f"{why}; to try again, send it with after={entry.position}", receipt)
     return receipt

@@ -137,14 +137,13 @@ class Router:
         self._choose(now)
 
     def _refused(self, route: Route, call: Call, outcome: submit.Outcome, now: float) -> None:
-        if outcome.refusal == submit.REFUSAL_UNKNOWN:
-            call.expired = True
+        if outcome.refusal == submit.REFUSAL_UNKNOWN and call.note_refuser(route.target.voter):
             return self._fail(call, f"{outcome.detail}; if it was sent just now, check this host's clock")
         if outcome.refusal in (submit.REFUSAL_CLASH, submit.REFUSAL_INVALID):
             return self._fail(call, outcome.detail)
         if outcome.refusal in (submit.REFUSAL_FULL, submit.REFUSAL_WINDOW_FULL, submit.REFUSAL_CHECKSUM):
             call.move_to(self._to_resend, now)
-        else:  # It is unavailable, or its receipt is of a retired membership.
+        else:  # It is unavailable, does not take the id, or has given a receipt of a retired membership.
             self._leave(route, now)
         self.problems[route.target.address], route.paused_until = outcome.detail, now + _PAUSE
 

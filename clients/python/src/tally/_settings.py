@@ -27,7 +27,7 @@ class Settings:
         file = (place / "connection.json" if place.is_dir() else place).absolute()
         try:
             fields = dict(json.loads(file.read_bytes()))
-            odd = (fields.keys() - {"proxy", "learners", "voters"}) ^ _REQUIRED
+            odd = (fields.keys() - {"proxy", "learners", "voters", "branches"}) ^ _REQUIRED
             require(not odd, f"these fields are unknown or missing: {sorted(odd)}")
             require(fields["version"] == 1, "this client reads only version 1")
             self.genesis = Genesis((file.parent / fields["genesis"]).read_text("utf-8-sig"))

@@ -46,6 +46,11 @@ class Trust:
         era = next(era for era in reversed(self._eras) if era.start <= index)
         return any(seat.name == name for seat in era.membership.seats)
 
+    def has_left(self, address: str) -> bool:
+        """Whether a voter has had an address, and none has it now."""
+        had = [any(seat.address == address for seat in era.membership.seats) for era in self._eras]
+        return any(had) and not had[-1]
+
     def require_newest(self, epoch: int) -> None:
         if epoch != self.membership.epoch:
             raise RetiredError(f"the membership of epoch {epoch} has retired")

@@ -55,7 +55,7 @@ final class Accounts {
   Accounts(Nodes nodes, Collection<Long> numbers, long from, Duration timeout) {
     this.nodes = nodes;
     this.timeout = timeout;
-    readsAll = nodes.dialer.credentials().identity().readsAll();
+    readsAll = nodes.dialer.credentials.identity().readsAll();
     next = from;
     numbers.forEach(number -> accounts.put(number, new Account(number)));
     if (accounts.isEmpty() || accounts.size() > MAX_FOLLOWED) {

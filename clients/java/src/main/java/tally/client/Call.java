@@ -2,12 +2,14 @@ package tally.client;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import tally.v1.Common.Kind;
 import tally.v1.Submit.Command;
 import tally.verify.Leaves;
+import tally.verify.Membership;
 import tally.verify.SavedEntry;
 
 /** One payment on its way. It keeps its id at every voter, so it is logged at most once. The router's lock guards what changes. */
@@ -22,7 +24,7 @@ final class Call {
   Set<Call> place;
   long since;
   boolean sent;
-  boolean expired; // A voter no longer takes its id.
+  private Set<String> refusers = Set.of(); // The voters that do not take its id.
   volatile boolean ended;
   /** Its receipt, and one voter's word for its result. */
   SavedEntry saved;
@@ -64,6 +66,12 @@ final class Call {
     }
   }
 
+  /** Returns whether all voters in reach have refused its id. It is given up only once all three have, since any may hold it. */
+  boolean noteRefuser(String voter) {
+    refusers = new HashSet<>(refusers);
+    return !refusers.add(voter) || refusers.size() >= Membership.SEATS;
+  }
+
   void conclude(ByteString provedResult) {
     try {
       future.complete(Receipt.of(saved, provedResult));
@@ -77,7 +85,7 @@ final class Call {
     if (saved != null) {
       return new UnknownOutcomeException("entry " + saved.inclusion().index() + " is saved, but no two voters have confirmed its result: " + why, id);
     }
-    return sent ? new UnknownOutcomeException("the payment may be booked: " + why, expired ? null : id)
+    return sent ? new UnknownOutcomeException("the payment may be booked: " + why, refusers.size() >= Membership.SEATS ? null : id)
         : new RetryableException("the payment was not sent: " + why);
   }
 }

@@ -26,6 +26,9 @@ final class Commands {
   private static final int RUN_LINE = 18;
   private static final int POST_OF_PLACER = 20;
   private static final int VOID_OF_PLACER = 21;
+  private static final int RETRY = 23;
+  private static final int IN_ASSETS = 24;
+  private static final int OPEN_TO_BE_INVITED = 26;
   private static final int FILE_LINE_HEAD = 44;
   private static final int RUN_LINE_HEAD = 16;
   private static final int HOLD_ACCOUNTS_IN_RESULT = 18;
@@ -33,8 +36,10 @@ final class Commands {
   private Commands() {}
 
   static ByteString encode(Payment payment) {
-    return new Encoder().u8(2).u8(REFERENCED).text(payment.reference()).u64(payment.date().map(Instant::toEpochMilli).orElse(UNDATED))
-        .u8(TRANSFER).u64(payment.from()).u64(payment.to()).u64(payment.amount()).text(payment.payee()).toBytes();
+    Encoder out = payment.after() == 0 ? new Encoder().u8(2).u8(REFERENCED) : new Encoder().u8(2).u8(RETRY).u64(payment.after());
+    out.text(payment.reference()).u64(payment.date().map(Instant::toEpochMilli).orElse(UNDATED));
+    ByteString transfer = new Encoder().u8(TRANSFER).u64(payment.from()).u64(payment.to()).u64(payment.amount()).text(payment.payee()).toBytes();
+    return (payment.asset().isEmpty() ? out.raw(transfer) : out.u8(IN_ASSETS).raw(transfer).text(payment.asset())).toBytes();
   }
 
   /** Describes a proved line. The entry, which is proved too, is null if it is hidden. */
@@ -50,9 +55,12 @@ final class Commands {
       operation = in.skip(operation == FILE_LINE ? FILE_LINE_HEAD : RUN_LINE_HEAD).u8();
     }
     String reference = "";
-    if (operation == REFERENCED) {
-      reference = in.text();
+    if (operation == REFERENCED || operation == RETRY) {
+      reference = in.skip(operation == RETRY ? Long.BYTES : 0).text();
       operation = in.skip(Long.BYTES).u8();
+    }
+    if (operation == IN_ASSETS) {
+      operation = in.u8();
     }
     return new Movement(account, index, time, line.getChange(), line.getBalance(), line.getHeld(),
         false, entry.getSubmitter(), reference, counterparty(account, operation, in, entry.getResult()), entry.getAttachment());
@@ -60,7 +68,7 @@ final class Commands {
 
   private static OptionalLong counterparty(long account, int operation, Decoder in, ByteString result) throws ProofException {
     switch (operation) {
-      case OPEN:
+      case OPEN, OPEN_TO_BE_INVITED:
         return funding(account, in);
       case TRANSFER, HOLD:
         return OptionalLong.of(in.u64() ^ in.u64() ^ account);

@@ -142,15 +142,22 @@ final class Credentials {
         throw new CertificateException("ca.pem does not vouch for it (after a change of CA, run tally credentials refresh): " + e.getMessage(), e);
       }
       Identity node = Identity.of(chain[0]);
-      byte[] nameHash = new Encoder().raw("tally revoked name\0" + node.name()).sha256();
-      long nameRevoked = revoked.getOrDefault(new BigInteger(1, Arrays.copyOf(nameHash, 16)), 0L);
+      long nameRevoked = revocationOf(new Encoder().raw(node.name()));
       // The time 1 only marks a name as used.
       if (revoked.containsKey(chain[0].getSerialNumber()) || nameRevoked > 1 && node.tenure() <= nameRevoked) {
         throw new CertificateException("the certificate of " + node.name() + " is revoked");
       }
+      if (revocationOf(new Encoder().u8(0).raw(node.fingerprint(chain[0]))) != 0) {
+        throw new CertificateException("a renewal has replaced this key of " + node.name());
+      }
       if (!node.isNode()) {
         throw new CertificateException(node.name() + " answers there, and is neither a voter nor a learner");
       }
+    }
+
+    private long revocationOf(Encoder name) {
+      byte[] hash = new Encoder().raw("tally revoked name\0").raw(name.toArray()).sha256();
+      return revoked.getOrDefault(new BigInteger(1, Arrays.copyOf(hash, 16)), 0L);
     }
 
     @Override

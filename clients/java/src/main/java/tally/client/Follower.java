@@ -44,6 +44,7 @@ public final class Follower implements AutoCloseable {
   /** What each node has done wrong, which of them lied, and when to give up: all since a node last moved on. */
   private final Map<String, String> problems = new TreeMap<>();
   private final Set<Target> liars = new HashSet<>();
+  private Denials denials = new Denials();
   private Deadline patience;
   private long newestTime;
   private long pauseMs = PAUSE.toMillis();
@@ -133,15 +134,19 @@ public final class Follower implements AutoCloseable {
           Tally.LOG.log(System.Logger.Level.WARNING, "an update of {0} failed verification: {1}", target.address(), e.getMessage());
           liars.add(target);
         } else if (e instanceof Node.Failure failure && failure.code == Node.Failure.PERMISSION_DENIED) {
-          if (target.isVoter()) {
-            throw new RefusedException("denied", e.getMessage());
+          denials.hear(target, e);
+          if (!denied) {
+            denied = true;
+            continue;
           }
-          denied = true;
-          continue;
         }
       }
       nodes.checkUsable();
-      if (liars.containsAll(targets) || patience.passed() && targets.stream().allMatch(each -> problems.containsKey(each.address()))) {
+      boolean allFailed = targets.stream().allMatch(each -> problems.containsKey(each.address()));
+      if (allFailed) {
+        nodes.allFailed(targets);
+      }
+      if (liars.containsAll(targets) || allFailed && patience.passed()) {
         throw liars.isEmpty() ? new RetryableException("no node moves on: " + problems) : new UnverifiedException("no update verifies: " + problems);
       }
       Thread.sleep(pauseMs);
@@ -171,11 +176,14 @@ public final class Follower implements AutoCloseable {
       }
       if (further || time > newestTime && update.tail().log().size() <= before + IDLE_ENTRIES) {
         newestTime = Math.max(newestTime, time);
-        holdingBack = Deadline.after(HOLDING_BACK_AFTER);
+        // A certificate proves the log idle only until its own time. A wrong clock here costs only a change of node.
+        Deadline proved = Deadline.after(HOLDING_BACK_AFTER.minusMillis(further ? 0 : Math.max(0, System.currentTimeMillis() - time)));
+        holdingBack = proved.left() > holdingBack.left() ? proved : holdingBack;
         patience = Deadline.after(timeout);
         pauseMs = PAUSE.toMillis();
         problems.clear();
         liars.clear();
+        denials = new Denials();
       }
       if (cutOff.passed() || holdingBack.passed()) {
         throw new IOException(cutOff.passed() ? "its log stands still" : "it holds entries back");

@@ -1,5 +1,6 @@
 package tally.client;
 
+import com.google.protobuf.ByteString;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -13,6 +14,7 @@ import tally.verify.Encoder;
 /** A connection that carries messages, each behind its length. One thread may read while another writes. */
 final class Frames implements AutoCloseable {
   private static final int MAX_ANSWER = 16 << 20;
+  private static final int MAX_HEAD = 8192;
 
   private final Socket raw;
   private final DataInputStream in;
@@ -38,7 +40,26 @@ final class Frames implements AutoCloseable {
     }
   }
 
-  static byte[] read(DataInputStream in) throws IOException {
+  /** Makes a call in the Connect protocol, and reads the head of its answer. Under HTTP/1.0 the frames follow that as they are. */
+  void post(String cluster, String method, ByteString request) throws IOException {
+    byte[] body = new Encoder().u8(0).bytes(request).toArray();
+    String headers = "Content-Type: application/connect+proto\r\nContent-Length: " + body.length + "\r\nTally-Cluster: " + cluster + "\r\n";
+    out.write(new Encoder().raw("POST /tally.v1." + method + " HTTP/1.0\r\n" + headers + "\r\n").raw(body).toArray());
+    String head = "";
+    while (!head.endsWith("\r\n\r\n") && head.length() < MAX_HEAD) {
+      head += (char) in.readUnsignedByte();
+    }
+    if (!head.startsWith("HTTP/1.0 200 ")) {
+      throw new IOException("it answers " + head.lines().findFirst().orElse(""));
+    }
+  }
+
+  /** Reads the byte before each frame of a stream, and returns whether that frame ends it. */
+  boolean nextIsLast() throws IOException {
+    return in.readUnsignedByte() != 0;
+  }
+
+  byte[] read() throws IOException {
     int size = in.readInt();
     if (size < 0 || size > MAX_ANSWER) {
       throw new IOException("its answer is over 16 MiB");
@@ -48,10 +69,6 @@ final class Frames implements AutoCloseable {
       throw new EOFException("its answer is cut short");
     }
     return frame;
-  }
-
-  byte[] read() throws IOException {
-    return read(in);
   }
 
   void write(byte[] frame) throws IOException {

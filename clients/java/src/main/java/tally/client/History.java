@@ -63,6 +63,9 @@ final class History {
       long start = starts.peek();
       long floor = next;
       Page page = nodes.ask(nodes.readers(), Deadline.after(timeout), node -> read(node, start, floor));
+      if (page.before >= floor && page.movements.size() < pageSize) {
+        nodes.moveOn(); // A learner could cut every page to one movement.
+      }
       if (page.withheld && page.before < floor) {
         page = nodes.askTwoVoters(Deadline.after(timeout), node -> read(node, start, floor));
       }

@@ -28,11 +28,10 @@ final class Lookout implements Runnable {
     while (true) {
       try {
         Thread.sleep(INTERVAL.toMillis());
-        if (stranded.getAsBoolean()) {
+        if (stranded.getAsBoolean() || nodes.lost) {
           findVoters();
-        } else {
-          crossCheck();
         }
+        crossCheck();
       } catch (TallyException e) {
         Tally.LOG.log(System.Logger.Level.DEBUG, "a background check will be repeated", e);
       } catch (InterruptedException e) {
@@ -42,16 +41,21 @@ final class Lookout implements Runnable {
   }
 
   /** A seat's new holder may answer at the old address, so any node will do. A retired one still answers, so only news ends the search. */
-  private void findVoters() throws TallyException {
+  private void findVoters() {
     long known = nodes.trust.membership().epoch();
     List<Target> anybody = nodes.everybody().stream().map(target -> Target.anyAt(target.address())).toList();
-    nodes.ask(anybody, Deadline.after(PATIENCE), node -> {
-      node.learnHandovers();
-      if (nodes.trust.membership().epoch() == known) {
-        throw new IOException("it knows of no other voters");
-      }
-      return node;
-    });
+    try {
+      nodes.ask(anybody, Deadline.after(PATIENCE), node -> {
+        node.learnHandovers();
+        if (nodes.trust.membership().epoch() == known) {
+          throw new IOException("it knows of no other voters");
+        }
+        return node;
+      });
+    } catch (TallyException e) {
+      Tally.LOG.log(System.Logger.Level.DEBUG, "no other voters are found; whoever still fails asks for another search", e);
+    }
+    nodes.lost = false;
   }
 
   private void crossCheck() throws TallyException {

@@ -32,8 +32,10 @@ final class Node implements AutoCloseable {
 
   /** A node's error, with its gRPC code. */
   static final class Failure extends IOException {
+    static final int INVALID_ARGUMENT = 3;
     static final int PERMISSION_DENIED = 7;
     static final int OUT_OF_RANGE = 11;
+    static final int UNIMPLEMENTED = 12;
     static final int UNAVAILABLE = 14;
     private static final long serialVersionUID = 1L;
 

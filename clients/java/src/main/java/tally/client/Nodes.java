@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
@@ -35,6 +36,8 @@ final class Nodes implements AutoCloseable {
 
   final Dialer dialer;
   final Trust trust;
+  /** All nodes of a read have failed, and they may be voters that have retired. */
+  volatile boolean lost;
   private final Executor threads;
   private final Map<Target, Node> known = new ConcurrentHashMap<>();
   private volatile Target favourite = Target.anyAt("");
@@ -58,17 +61,29 @@ final class Nodes implements AutoCloseable {
     return trust.membership().seats().stream().map(Target::of).toList();
   }
 
-  /** The learners of the connection file, or else the voters. */
+  /** The learners of the connection file, or else the voters. Those join the list if it names one that has retired. */
   List<Target> readers() {
-    List<String> learners = dialer.settings().learners();
-    return learners.isEmpty() ? everybody() : learners.stream().distinct().map(Target::anyAt).toList();
+    List<String> learners = dialer.settings.learners();
+    return learners.isEmpty() || learners.stream().anyMatch(trust::hasLeft) ? everybody() : learners.stream().distinct().map(Target::anyAt).toList();
   }
 
   List<Target> everybody() {
     List<Target> voters = voters();
-    Stream<String> listed = Stream.concat(dialer.settings().voters().stream(), dialer.settings().learners().stream())
+    Stream<String> listed = Stream.concat(dialer.settings.voters().stream(), dialer.settings.learners().stream())
         .distinct().filter(address -> voters.stream().noneMatch(voter -> voter.address().equals(address)));
     return Stream.concat(voters.stream(), listed.map(Target::anyAt)).toList();
+  }
+
+  void allFailed(Collection<Target> targets) {
+    if (voters().stream().anyMatch(voter -> targets.stream().anyMatch(target -> target.address().equals(voter.address())))) {
+      lost = true;
+    }
+  }
+
+  /** Has the next read start at another node than the one that answered last. */
+  void moveOn() {
+    List<Target> readers = readers();
+    favourite = readers.get((readers.indexOf(favourite) + 1) % readers.size());
   }
 
   /** Fails once nothing more may be asked. */
@@ -123,6 +138,8 @@ final class Nodes implements AutoCloseable {
     private final Deque<Turn> waiting = new ArrayDeque<>();
     private final Map<Target, String> problems = new LinkedHashMap<>();
     private final Set<Target> liars = new HashSet<>();
+    private final Set<Target> failures = new HashSet<>();
+    private final Denials denials = new Denials();
 
     Race(Question<T> question) {
       this.question = question;
@@ -167,18 +184,23 @@ final class Nodes implements AutoCloseable {
       if (!target.isVoter() && (code == Node.Failure.UNAVAILABLE || cause instanceof ProofException)) {
         node(target).tryAnotherConnection();
       }
-      if (code == Node.Failure.PERMISSION_DENIED && target.isVoter()) {
-        throw new RefusedException("denied", cause.getMessage());
-      } else if (code == Node.Failure.PERMISSION_DENIED || code == Node.Failure.OUT_OF_RANGE) {
-        voters().forEach(this::enter); // A learner's refusal proves nothing, and a voter may have what it has pruned.
+      if (code == Node.Failure.PERMISSION_DENIED) {
+        denials.hear(target, cause);
+      }
+      if (code == Node.Failure.PERMISSION_DENIED || code == Node.Failure.OUT_OF_RANGE) {
+        voters().forEach(this::enter); // Only they can deny a read, and one may have what this node has pruned.
       } else if (isLie(cause)) {
         Tally.LOG.log(System.Logger.Level.WARNING, "an answer failed verification: {0}", problems.get(target));
         liars.add(target);
       } else {
-        if (target.isVoter()) {
+        if (target.isVoter() || trust.hasLeft(target.address())) {
           voters().forEach(this::enter); // Its seat may have moved meanwhile.
         }
         waiting.add(new Turn(target, Deadline.after(PAUSE)));
+      }
+      failures.add(target);
+      if (failures.size() == problems.size()) {
+        allFailed(failures);
       }
     }
   }

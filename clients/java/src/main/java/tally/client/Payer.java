@@ -37,7 +37,7 @@ final class Payer implements AutoCloseable {
   Payer(Nodes nodes, Executor threads) {
     this.nodes = nodes;
     this.threads = threads;
-    identity = nodes.dialer.credentials().identity();
+    identity = nodes.dialer.credentials.identity();
     resultReaders.allowCoreThreadTimeOut(true);
   }
 
@@ -49,7 +49,7 @@ final class Payer implements AutoCloseable {
         throw new RefusedException("denied", identity.name() + " cannot pay: that takes the role client");
       }
     } catch (TallyException e) {
-      call.future.completeExceptionally(e);
+      call.future.completeExceptionally(call.sent ? call.failure(e.getMessage()) : e);
       return call;
     }
     if (!started.getAndSet(true)) {

@@ -10,7 +10,8 @@ import tally.verify.SavedEntry;
 /** The checked proof that a payment is in the log. Two voters have signed its result. */
 public final class Receipt {
   private static final List<String> CODES = List.of("ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow",
-      "full", "duplicate", "reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit");
+      "full", "duplicate", "reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit",
+      "no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner");
 
   private final SavedEntry entry;
   private final ByteString result;
@@ -41,7 +42,8 @@ public final class Receipt {
         case "reference_reused":
           throw new RefusedException(code, "entry " + in.u64() + " booked something else under this reference", new Receipt(entry, result, own));
         default:
-          throw new RefusedException(code, "the ledger refused the payment in entry " + own, new Receipt(entry, result, own));
+          String why = code.equals("displaced") ? "this try does not name the last refusal of its reference" : "the ledger refused the payment";
+          throw new RefusedException(code, why + "; to try again, send it withAfter(" + own + ")", new Receipt(entry, result, own));
       }
     } catch (ProofException e) {
       throw new UnknownOutcomeException("entry " + own + " is saved, but its result cannot be read: " + e.getMessage(), entry.id());

@@ -24,7 +24,7 @@ public final class RefusedException extends TallyException {
     return code;
   }
 
-  /** A payment that the ledger refused is in the log too, and has a receipt. */
+  /** A payment that the ledger refused is in the log too, and has a receipt. To try it again, give its index to {@link Payment#withAfter}. */
   public Optional<Receipt> receipt() {
     return Optional.ofNullable(receipt);
   }

@@ -208,9 +208,12 @@ final class Router {
   private void refused(Route route, Call call, Outcome outcome, long now) {
     switch (outcome.getRefusal()) {
       case REFUSAL_UNKNOWN:
-        call.expired = true;
-        fail(call, outcome.getDetail() + "; if it was sent just now, check this host's clock");
-        return;
+        if (call.noteRefuser(route.target.voter())) {
+          fail(call, outcome.getDetail() + "; if it was sent just now, check this host's clock");
+          return;
+        }
+        leave(route, now);
+        break;
       case REFUSAL_CLASH, REFUSAL_INVALID:
         fail(call, outcome.getDetail());
         return;

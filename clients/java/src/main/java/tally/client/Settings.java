@@ -18,7 +18,7 @@ import tally.verify.ProofException;
 
 /** A user's connection.json. */
 record Settings(Genesis genesis, Path credential, Path ca, Proxy proxy, List<String> learners, List<String> voters) {
-  private static final Set<String> FIELDS = Set.of("version", "genesis", "credential", "ca", "proxy", "learners", "voters");
+  private static final Set<String> FIELDS = Set.of("version", "genesis", "credential", "ca", "proxy", "learners", "voters", "branches");
 
   /** Reads the file, or the one in a folder. */
   static Settings read(Path place) throws IOException {

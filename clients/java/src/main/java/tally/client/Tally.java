@@ -130,6 +130,19 @@ public final class Tally implements AutoCloseable {
         .orElseThrow(() -> new RefusedException("no_account", "account " + Long.toUnsignedString(account) + " is not open"));
   }
 
+  /**
+   * Says what any open account holds, on the word of two voters.
+   *
+   * @throws RefusedException with {@code no_account} if it is not open, and {@code invalid} if the cluster's upgrade is not finished
+   */
+  public Asset asset(long account) throws TallyException {
+    AssetWord word = nodes.askTwoVoters(Deadline.after(timeout), node -> AssetWord.read(node, account));
+    if (word.asset() == null) {
+      throw new RefusedException(word.code(), word.detail());
+    }
+    return word.asset();
+  }
+
   /** Follows up to 100,000 accounts from the start of the log. They need not be open yet. */
   public Follower follow(Collection<Long> accounts) {
     return follow(accounts, "");

@@ -15,7 +15,7 @@ public final class UnknownOutcomeException extends TallyException {
 
   /**
    * What to give {@link Tally#pay(Payment, UUID)}.
-   * It is null once the voters no longer take it. The reference alone then keeps the payment from being booked twice.
+   * It is null once no voter takes it. The reference alone then keeps the payment from being booked twice.
    */
   public UUID id() {
     return id;

@@ -3,8 +3,6 @@ package tally.client;
 import static tally.verify.ProofException.require;
 
 import com.google.protobuf.ByteString;
-import java.io.BufferedInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import javax.net.ssl.HttpsURLConnection;
 import tally.v1.Common.Entry;
 import tally.v1.Follow.AccountRows;
 import tally.v1.Follow.FollowRequest;
@@ -51,8 +48,7 @@ final class Updates implements AutoCloseable {
 
   private final Node node;
   private final Trust trust;
-  private final HttpsURLConnection http;
-  private final DataInputStream in;
+  private final Frames frames;
   private Iterator<Entry> entries;
   private Map<String, ByteString> chains = Map.of();
   private long size;
@@ -61,18 +57,12 @@ final class Updates implements AutoCloseable {
     node = nodes.node(target);
     trust = nodes.trust;
     size = request.getMinIndex();
-    http = nodes.dialer.stream(target, "LedgerService/Follow", request);
-    try {
-      in = new DataInputStream(new BufferedInputStream(http.getInputStream()));
-    } catch (IOException e) {
-      http.disconnect();
-      throw e;
-    }
+    frames = nodes.dialer.stream(target, "LedgerService/Follow", request);
   }
 
   private FollowResponse receive() throws IOException {
-    boolean last = in.readUnsignedByte() != 0;
-    byte[] frame = Frames.read(in);
+    boolean last = frames.nextIsLast();
+    byte[] frame = frames.read();
     if (last) {
       String ending = new String(frame, StandardCharsets.UTF_8);
       throw new Node.Failure(ending.contains("\"permission_denied\"") ? Node.Failure.PERMISSION_DENIED : 0, ending);
@@ -175,6 +165,6 @@ final class Updates implements AutoCloseable {
 
   @Override
   public void close() {
-    http.disconnect();
+    frames.close();
   }
 }

@@ -81,6 +81,12 @@ public final class Trust {
     return eras.get(epoch).membership().seats().stream().anyMatch(seat -> seat.name().equals(name));
   }
 
+  /** Whether a voter has had an address, and none has it now. */
+  public synchronized boolean hasLeft(String address) {
+    List<Boolean> had = eras.stream().map(era -> era.membership().seats().stream().anyMatch(seat -> seat.address().equals(address))).toList();
+    return had.contains(true) && !had.get(had.size() - 1);
+  }
+
   /** Runs a check of signatures, unless the same value has lately passed it. */
   void once(Object signed, Check check) throws ProofException {
     int place = Math.floorMod(signed.hashCode(), REMEMBERED);
