@@ -100,6 +100,9 @@ func (l *notaryLink) run(ctx context.Context) error {
 		for ; ctx.Err() == nil; wait.Tick(ctx, notaryEvery) {
 			if n := l.notaries.Load(); n != nil {
 				_ = n.inUse().Probe(ctx) // Its status keeps the outcome.
+				if n.inUse() != n.appointed {
+					_ = n.appointed.Probe(ctx) // That keeps the next notary's lease, however long the change takes.
+				}
 			}
 		}
 	})

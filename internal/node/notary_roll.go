@@ -65,7 +65,7 @@ func (r *rollCall) confirm(ctx context.Context, heard lease.Moment) {
 
 // run calls the roll whenever the notary is away and its voter is there, until ctx ends.
 func (r *rollCall) run(ctx context.Context) {
-	const shortest, longest, patience = 20 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second
+	const shortest, longest, patience = 50 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second
 	web := r.transport.HTTPClient()
 	defer web.CloseIdleConnections()
 	for pause := shortest; wait.Sleep(ctx, pause); {

@@ -14,8 +14,8 @@ A notary's return after 2 s of standstill starts the wait for witnesses, as a pe
 
 **Cost.** Up to 2 s more when two notaries return together. Four more calls by each voter every 0.7 s while the log stands. A notary that lies can now stop other voters than its own.
 
-**What is left.** Two such voters that reach no witness are still a whole old quorum. A model reviewer found that missing from the known issues, and the expected failure
-`TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone` shows the fork.
+**What was left.** Two such voters that reached no witness were still a whole old quorum. [A notary's lease](../a-notary-that-was-away.md) has ended that, and
+`TestTwoVotersThatGoBackWithTheirMemoryAndReplacedNotariesSaveNothingAlone` passes. The rest of this file is the way there.
 
 ## Three more attempts
 
@@ -48,7 +48,7 @@ To wait for any further party, or for a lease's renewal, stops it whenever that 
 Disks in place of memory change nothing: the first run is then two reboots beside notaries that were cut off, and a third voter that lost its data.
 
 So a system can have only two of these: it replaces two lost notaries, it goes on when two silent ones return, and it never forks after such a restore.
-Another model [refuted this](../limits.md#later-arguments), except where no restart or clock shows the outage: the first run need not go on. So it stays a known issue.
+Another model [refuted this](../limits.md#later-arguments), except where no restart or clock shows the outage: the first run need not go on. The lease follows from that.
 
 ## A test of the last fix
 

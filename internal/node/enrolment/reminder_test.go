@@ -79,6 +79,17 @@ func TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt(t *testi
 	}
 }
 
+// That is a stated limit: the command has failed, and the voters cannot wait for every learner.
+func TestARevocationThatOnlyAStoppedLearnerKeptHoldsOnceThatIsBack(t *testing.T) {
+	c := startWith(t, testcluster.Options{Learners: 1, NoNotaries: true})
+	alice := c.revokeAndHaveTheVotersForget()
+	c.Learners[0].Stop()
+	c.startVoters()
+	c.Learners[0].Start()
+	c.awaitLoggedRevocation(alice)
+	c.mustBeShutOut(alice)
+}
+
 func TestAHolderRevokesNobodyByAListThatTheRootHasNotSigned(t *testing.T) {
 	c := start(t)
 	alice, mallory, dir := c.issue("alice"), c.issue("mallory"), t.TempDir()
