@@ -24,6 +24,7 @@ func (f *facts) errorCodes(v *Verdict) {
 	for _, c := range f.Calls {
 		switch {
 		case c.Method == record.Expect || c.Code == record.NoAnswer || c.Code == "unavailable" || c.Code == "resource_exhausted":
+		case c.Method == record.ListAccounts && c.Code == "unimplemented" && c.Start < f.Rolled: // The last release lacks that call.
 		case c.Method == record.Submit:
 			want := refusalOf(c)
 			v.of(c, c.Code == want || want == "" && (c.Code == "out_of_range" || c.Code == "already_exists"), "%s got %q, and not %q: %s", c.Request.Command.ID, c.Code, want, c.Message)

@@ -122,6 +122,7 @@ type Record struct {
 	FileRuns    []FileRun
 	Faults      map[string]int
 	Steps       map[string]int // that the operator took
+	Rolled      int64          // since when no node runs the last release
 	Disaster    *Disaster
 	Returns     []Return
 	Story       []string      // what was done to the nodes

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -92,6 +93,9 @@ func Start(ctx context.Context, plan Plan, dir string, rec *record.Record) (*Rig
 	r := &Rig{Dir: dir, plan: plan, record: rec, census: census{saved: receipts{}, due: make(chan string, 1)}}
 	r.rolling.Store(plan.Earlier == "")
 	r.upgraded.Store(plan.Earlier == "")
+	if plan.Earlier != "" {
+		rec.Rolled = math.MaxInt64
+	}
 	ctx, r.stop = context.WithCancel(ctx)
 	if err := r.create(ctx); err != nil {
 		r.Close()

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"tally/internal/testing/check/record"
 )
 
 func (r *Rig) earlierVoters() []*node {
@@ -28,6 +30,7 @@ func (r *Rig) Roll(ctx context.Context, pause time.Duration) {
 	}
 	s.goBack(s.pick())
 	r.rolled.Store(true)
+	r.record.Update(func() { r.record.Rolled = record.Now() })
 }
 
 func (r *Rig) finishUpgrade(ctx context.Context) {
