@@ -18,10 +18,10 @@ import (
 
 var undatedInvoice = []string{"transfer", "2", "3", "25", "--reference", "invoice"}
 
-// startNotarised has the last release fill a cluster with notaries, an archive, a pruned log, two holds, an open batch and a backup.
-func startNotarised(t *testing.T) *released {
+// startNotarised has a release fill a cluster with notaries, an archive, a pruned log, two holds, an open batch and a backup.
+func startNotarised(t *testing.T, release string) *released {
 	t.Parallel()
-	r := startReleased(t, testprogram.Release4, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	r := startReleased(t, release, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	r.run("open", "1", "--issuing")
 	r.run("open", "2", "--amount", "900", "--from", "1")
 	r.run("open", "3")
@@ -54,22 +54,24 @@ func (r *released) settle() {
 	}
 }
 
-func TestANotarisedClusterGoesOnFromTheLastReleasesData(t *testing.T) {
+func TestANotarisedClusterGoesOnFromEachReleasesData(t *testing.T) {
 	t.Parallel()
-	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-		t.Run(signal.String(), func(t *testing.T) {
-			r := startNotarised(t)
-			r.stop(signal, r.processes()...)
-			for _, n := range r.processes() {
-				n.Start()
-			}
-			r.settle()
-		})
+	for _, release := range []string{testprogram.Release4, testprogram.Release5} {
+		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+			t.Run(fmt.Sprint(release, " ", signal), func(t *testing.T) {
+				r := startNotarised(t, release)
+				r.stop(signal, r.processes()...)
+				for _, n := range r.processes() {
+					n.Start()
+				}
+				r.settle()
+			})
+		}
 	}
 }
 
 func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.T) {
-	r := startNotarised(t)
+	r := startNotarised(t, testprogram.Release5)
 	r.run("open", "9")
 	load, paid := r.StartLoad(), 0
 	bothProgramsWork := func() {
