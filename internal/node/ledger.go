@@ -56,6 +56,7 @@ func (n *node) checkReferences() {
 	if n.replica.Trust().History().Genesis().Machine == ledger.Name {
 		n.checkCut()
 		n.checkDatedRoom()
+		n.checkLostTexts()
 	}
 }
 

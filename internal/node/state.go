@@ -74,6 +74,9 @@ func (s stateService) Upgrade(ctx context.Context, request *tallyv1.UpgradeReque
 		return nil, refusal(ctx, err)
 	}
 	s.Logger.Info("asked to finish an upgrade", "by", pki.IdentityFrom(ctx).Name, "rules", request.GetRules(), "machine_version", request.GetMachineVersion())
+	if err := s.checkHoldsForUpgrade(ctx); err != nil {
+		return nil, err
+	}
 	index, err := s.amend(ctx, s.replica.Upgrade)
 	return &tallyv1.UpgradeResponse{Index: index}, err
 }

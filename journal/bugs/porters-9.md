@@ -1,5 +1,8 @@
 # porters-9: in a successor, the index of a void hold names another hold
 
+**Fixed by version 6,** which ends no hold by its index. `tally upgrade finish` [waits](../converting-at-the-upgrade.md) until every hold with no reference has ended.
+`TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold` now upgrades, and passes. The rest is about clusters that have not been upgraded.
+
 Ended for holds from version 4 on, which answer only to their references: `TestAPostOfAVoidHoldPaysNoOtherHold` passes. A hold that a successor placed under an earlier version keeps its index until it ends.
 
 **Partly fixed for those.** `tally post` and `tally void`, with which it first showed, now refuse an index past the inherited entries unless `--read-in` names the successor, by the rule that `tally return` has.
@@ -9,7 +12,7 @@ Ended for holds from version 4 on, which answer only to their references: `TestA
 `TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` was seen to fail without each of the three checks, and passes with them. `TestAPostOfAVoidHoldPaysNoOtherHold` now names the successor, so that its posts still reach the ledger.
 The cost is that a program which ends such holds by index in a successor must name it, and cannot use `Book` for that. There, the index of a later hold is now refused before it is sent, where it was `no_hold`.
 
-**Still open** for raw bytes: the API's `Submit` and its stream, `client.NewCommand`, `tally submit --apply`, and so an earlier release's Go client. `TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold` is expected to fail.
+**Still open** for raw bytes: the API's `Submit` and its stream, `client.NewCommand`, `tally submit --apply`, and so an earlier release's Go client.
 A voter would have to decode what it is sent, and the stream would need the field. During an upgrade one voter could then call a command invalid that another saves. That was not built.
 The ledger cannot refuse in their place: it does not know where the inheritance ends, and a new rule begins only at `tally upgrade finish`, after which no such hold is placed.
 

@@ -32,9 +32,7 @@ upgrade in memory, and check that the new state comes back whole from its snapsh
 }
 
 func (a *app) upgradeFinishCommand() *cobra.Command {
-	var leaveLearners, dryRun bool
-	var notaries []string
-	var keys keyFlags
+	var flags finishFlags
 	command := &cobra.Command{
 		Use:   "finish",
 		Short: "Put the new build's rules and state machine in force, for good",
@@ -46,31 +44,48 @@ It first asks all three voters, their notaries and every learner for their build
 A cluster that has no notaries needs --notary for each seat, unless all its voters are on loopback addresses. Start the notaries first.
 
 An upgrade to rules 5 also logs the first list of valid keys, which the root key in --dir signs. Read it with --dry-run.
-The exit code is 4 while a key that the folder has no record of is given to neither --keep nor --drop.`,
+The exit code is 4 while a key that the folder has no record of is given to neither --keep nor --drop.
+
+An upgrade to version 6 of the ledger lists the holds that have no reference, and exits with 4 until they have ended.
+If the ledger has forgotten references and kept nothing of them, it reads the whole log, and has the issuer log them as
+spent straight after the switch. Their owners can book no new reference in between.
+
+It is safe to interrupt this command, and to run it again.`,
 		Example: `  tally upgrade finish
   tally upgrade finish --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400
   tally upgrade finish --dry-run`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(notaries) > 0 && !command.Flags().Changed("timeout") {
+			if len(flags.notaries) > 0 && !command.Flags().Changed("timeout") {
 				a.timeout = time.Minute // each voter in turn takes a new key
 			}
-			return a.withOperator(command.Context(), func(ctx context.Context, o *operator.Operator) error {
-				folder, err := a.folder()
-				if err != nil {
-					return err
-				}
-				o.Enrol(site.LearnersBeside(string(folder))...)
-				keys.dir = cmp.Or(keys.dir, site.Beside(string(folder)))
-				return a.finishUpgrade(ctx, o, notaries, keys, leaveLearners, dryRun)
-			})
+			o, err := a.operator()
+			if err != nil {
+				return err
+			}
+			defer o.Close()
+			folder, err := a.folder()
+			if err != nil {
+				return err
+			}
+			o.Enrol(site.LearnersBeside(string(folder))...)
+			flags.keys.dir = cmp.Or(flags.keys.dir, site.Beside(string(folder)))
+			return a.finishUpgrade(command.Context(), o, flags)
 		},
 	}
-	command.Flags().BoolVar(&leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "make every check, and change nothing")
-	command.Flags().StringSliceVar(&notaries, "notary", nil, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
-	keys.bind(command)
+	command.Flags().BoolVar(&flags.leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
+	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "make every check, and change nothing")
+	command.Flags().StringSliceVar(&flags.notaries, "notary", nil, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
+	flags.keys.bind(command)
+	flags.convert.bind(command)
 	return command
+}
+
+type finishFlags struct {
+	leaveLearners, dryRun bool
+	notaries              []string
+	keys                  keyFlags
+	convert               convertFlags
 }
 
 func (a *app) withOperator(ctx context.Context, use func(context.Context, *operator.Operator) error) error {
@@ -79,9 +94,14 @@ func (a *app) withOperator(ctx context.Context, use func(context.Context, *opera
 		return err
 	}
 	defer o.Close()
+	return a.operatorStep(ctx, func(ctx context.Context) error { return use(ctx, o) })
+}
+
+// operatorStep gives a step its own deadline, and its error the exit code that fits.
+func (a *app) operatorStep(ctx context.Context, step func(context.Context) error) error {
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	err = use(ctx, o)
+	err := step(ctx)
 	if errors.Is(err, operator.ErrLaggards) || errors.Is(err, site.ErrDoubtful) {
 		return withExit(exitRefused, err)
 	}
@@ -91,57 +111,92 @@ func (a *app) withOperator(ctx context.Context, use func(context.Context, *opera
 // upgradeResult is what tally upgrade finish reports.
 type upgradeResult struct {
 	operator.Upgrade
+	conversion
 	Index     *uint64    `json:"index,omitempty"`
 	FirstList *firstList `json:"first_list,omitempty"`
+
+	notaries site.Notaries
 }
 
-func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, given []string, keys keyFlags, leaveLearners, dryRun bool) error {
+func (r *upgradeResult) closeFolder() {
+	if r.FirstList != nil {
+		r.FirstList.folder.Close()
+	}
+}
+
+func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags finishFlags) error {
 	const unchanged = "Nothing was changed."
-	plan, err := o.PlanUpgrade(ctx)
-	if err != nil {
-		return err
-	}
-	result := upgradeResult{Upgrade: plan}
-	if !plan.Finished() && plan.Blocked(leaveLearners) {
-		return errors.Join(fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards), a.printUpgrade(result, unchanged, dryRun))
-	}
-	notaries, err := parseNotaries(given)
+	var r upgradeResult
+	defer r.closeFolder()
+	defer r.close()
+	check := func(ctx context.Context) error { return a.checkUpgrade(ctx, o, &r, flags) }
+	err := a.operatorStep(ctx, check)
 	if err == nil {
-		err = adviseNotaries(o.CheckNotaries(ctx, plan, notaries))
+		err = a.checkLedger(ctx, &r.conversion, r.Upgrade, flags.convert)
 	}
-	if err != nil {
-		return err
+	if err == nil && r.unconverted() { // Reading the log may have taken hours.
+		err = a.operatorStep(ctx, check)
 	}
-	if result.FirstList, err = a.draftFirstList(ctx, o, plan, keys); result.FirstList != nil {
-		defer result.FirstList.folder.Close()
-	}
-	verdict := fmt.Sprintf("All three voters and %d learners can follow. %s", plan.Learners, unchanged)
+	verdict := fmt.Sprintf("All three voters and %d learners can follow. %s", r.Learners, unchanged)
 	switch {
-	case errors.Is(err, site.ErrDoubtful):
-		return errors.Join(err, a.printUpgrade(result, unchanged, dryRun))
+	case isAny(err, operator.ErrLaggards, site.ErrDoubtful, errUnconverted):
+		return errors.Join(withExit(exitRefused, err), a.printUpgrade(r, unchanged, flags.dryRun))
 	case err != nil:
 		return err
-	case plan.Finished() && result.FirstList == nil:
+	case r.Finished() && r.FirstList == nil && !r.unconverted():
 		verdict = "No voter has a newer build, so there is nothing to finish."
-	case !dryRun:
-		if plan.TakesNotariesFirst() {
-			if err := o.InstallNotaries(ctx, notaries); err != nil {
-				return fmt.Errorf("%w\nNot every voter has its notary yet, so the upgrade is not finished. It is safe to run this command again", err)
-			}
-		}
-		if verdict, err = result.carryOut(ctx, o); err != nil {
+	case !flags.dryRun:
+		if verdict, err = a.switchAndConvert(ctx, o, &r, flags.convert); err != nil {
 			return err
 		}
-	case len(plan.Laggards) > 0:
+	case len(r.Laggards) > 0:
 		verdict = "Those listed would be left behind. " + unchanged
 	}
-	if len(notaries) > 0 && !dryRun {
-		if err := o.InstallNotaries(ctx, notaries); err != nil {
+	if len(r.notaries) > 0 && !flags.dryRun {
+		if err := a.operatorStep(ctx, func(ctx context.Context) error { return o.InstallNotaries(ctx, r.notaries) }); err != nil {
 			return fmt.Errorf("%w\nThe upgrade is finished, but not every voter has its notary yet. It is safe to run this command again", err)
 		}
 		verdict += " Each voter has its notary."
 	}
-	return a.printUpgrade(result, verdict, dryRun)
+	return a.printUpgrade(r, verdict, flags.dryRun)
+}
+
+// checkUpgrade asks the nodes whether they can follow, and drafts the first list of keys. It changes nothing.
+func (a *app) checkUpgrade(ctx context.Context, o *operator.Operator, r *upgradeResult, flags finishFlags) (err error) {
+	r.closeFolder()
+	r.FirstList = nil
+	if r.Upgrade, err = o.PlanUpgrade(ctx); err != nil {
+		return err
+	}
+	if !r.Finished() && r.Blocked(flags.leaveLearners) {
+		return fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards)
+	}
+	if r.notaries, err = parseNotaries(flags.notaries); err == nil {
+		err = adviseNotaries(o.CheckNotaries(ctx, r.Upgrade, r.notaries))
+	}
+	if err == nil {
+		r.FirstList, err = a.draftFirstList(ctx, o, r.Upgrade, flags.keys)
+	}
+	return err
+}
+
+func (a *app) switchAndConvert(ctx context.Context, o *operator.Operator, r *upgradeResult, flags convertFlags) (verdict string, _ error) {
+	err := a.operatorStep(ctx, func(ctx context.Context) (err error) {
+		if r.TakesNotariesFirst() {
+			if err := o.InstallNotaries(ctx, r.notaries); err != nil {
+				return fmt.Errorf("%w\nNot every voter has its notary yet, so the upgrade is not finished. It is safe to run this command again", err)
+			}
+		}
+		verdict, err = r.carryOut(ctx, o)
+		return err
+	})
+	if err == nil {
+		err = a.convertLedger(ctx, &r.conversion, flags)
+	}
+	if r.unconverted() {
+		verdict += " The forgotten references are logged as spent."
+	}
+	return verdict, err
 }
 
 // carryOut logs the new versions and the first list of keys, as far as an earlier run has not.
@@ -178,6 +233,7 @@ func (a *app) printUpgrade(result upgradeResult, verdict string, everyKey bool) 
 			printKeys(w, "Keys that are dropped:", list.Dropped)
 			printKeys(w, "Keys in doubt:", list.Doubtful)
 		}
+		result.print(w)
 		fmt.Fprintln(w, verdict)
 	})
 }

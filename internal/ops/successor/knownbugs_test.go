@@ -3,25 +3,12 @@
 package successor_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
-	"tally/client"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
-	"tally/ledger"
 )
-
-func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
-	d, _, reused := reuseAHoldsIndex(t)
-	_, err := d.Client("admin").Submit(d.Context(), client.NewCommand(ledger.Post{Hold: ledger.HoldID{Index: reused}, Amount: 7}.Encode(), nil))
-	if d.balance(d.Voters[0], d.submit(pay(1))) != 1 {
-		knownbugs.Show(t, "the post of hold %d, which was for account 2, has paid account 1", reused)
-	} else if err != nil && !errors.Is(err, client.ErrInvalid) {
-		t.Fatal(err)
-	}
-}
 
 func TestASuccessorsRotationDoesNotWaitForTheLostVotersNotaries(t *testing.T) {
 	d := newDrill(t, testcluster.Options{})

@@ -3,8 +3,6 @@ package successor_test
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +13,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/ledgerfields"
+	"tally/internal/ops/convert"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -168,19 +167,34 @@ func TestAProgramsPostOfALostOlderHoldPaysNoOtherHold(t *testing.T) {
 		own := d.submit(client.LedgerCommand(ledger.Hold{To: 1, Amount: 7, Timeout: time.Hour}, "")).Index
 		testkit.Must(t, send(ledger.Post{Hold: ledger.HoldID{Index: own}, Amount: 1}, d.Genesis.ID()))
 	}
+	wantPaid("after the refusals", 2)
+}
 
-	path := filepath.Join(t.TempDir(), "posts.csv")
-	testkit.Must(t, os.WriteFile(path, fmt.Appendf(nil, "type,hold,amount,reference\npost,%d,7,A\npost,%d,3,B\nTotal,,10\n", kept, reused), 0o600))
+func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
+	t.Parallel()
+	d, _, reused := reuseAHoldsIndex(t)
+	named := d.submit(client.LedgerCommand(ledger.Referenced{
+		Reference: ledger.Reference{Text: "R", Date: time.Now().Truncate(time.Second)}, Command: ledger.Hold{To: 1, Amount: 7, Timeout: time.Hour},
+	}, "")).Index
+	finish := []string{"upgrade", "finish"}
+	d.AwaitFailure(4, finish, "Holds with no reference", fmt.Sprint(reused))
+	nameless := logtest.Must(convert.NamelessHolds(d.Context(), convert.Options{Reader: d.Client("admin").Reader, Patience: testcluster.Patience}))
+	for _, h := range nameless {
+		d.MustRun("void", fmt.Sprint(h.Entry), "--read-in", d.Genesis.ID().String())
+	}
 	d.Await(func() error {
-		if out := d.Run("upgrade", "finish"); out.Code != 0 {
+		if out := d.Run(finish...); out.Code != 0 {
 			return errors.New(out.Stderr)
 		}
 		return nil
 	})
-	if out := d.Run("bulk", path, "--batch", "posts"); out.Code != 2 || !strings.Contains(out.Stderr, fmt.Sprintf("line 3: entry %d may be another hold", reused)) {
-		t.Fatalf("exit %d, %s", out.Code, out.Stderr)
+	post := func(id ledger.HoldID) int64 {
+		return d.balance(d.Voters[0], d.submit(client.NewCommand(ledger.Post{Hold: id, Amount: 7}.Encode(), nil)))
 	}
-	wantPaid("after the refusals", 2)
-	d.MustRun("bulk", path, "--batch", "posts", "--read-in", d.Genesis.ID().String())
-	wantPaid("after the file", 5)
+	if post(ledger.HoldID{Index: reused}) != 0 || post(ledger.HoldID{Index: named}) != 0 {
+		t.Fatal("a post by an index that a lost hold may have had has paid account 1")
+	}
+	if post(ledger.HoldID{Reference: "R"}) != 7 {
+		t.Error("the older hold is not posted by its reference")
+	}
 }
