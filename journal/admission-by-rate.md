@@ -85,4 +85,6 @@ A test that demanded that the 3 MiB sender is never refused contradicts the firs
 - On that busy host, `capped-links` still had waits of over 2.5 s for admission after the fix for links (56,275 saved). Its links did not carry even the load before the overload, with either window.
 - In an overload on pausing hosts, the lanes' latency wanders between 200 and 800 ms.
 - 24 MiB carries a third of a million 1 KB commands a second only up to 56 ms. The model leaves out the ways and rates beyond that. More would pass the core's bound on unsynced bytes.
+- A voter's backlog went back from 28 MiB to the 16 that the fifth release had and tests, so the window that ships is 12 MiB. That carries 390,000 commands a second over three lanes up to 75 ms, by arithmetic: the peak rate was not measured again.
+  With 12 MiB the model fails only at a million a second, where it uses 92% of the capacity in an overload and refuses commands below it. Work toward that rate must raise `MaxBacklog` first.
 - Other lanes' commands are taken to cost as much as this one's. A lane of large commands beside lanes of small ones thinks itself starved, and stays nearly open.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"tally/internal/feed/feedtest"
+	"tally/internal/feed/local"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -68,13 +70,18 @@ func (c *cluster) longLog() uint64 {
 }
 
 func TestAWideGapIsFetchedFromSeveralSources(t *testing.T) {
-	c := newLoneCluster(t)
+	inSimulatedTime(t, fetchWideGap)
+}
+
+func fetchWideGap(t *testing.T, c *cluster) {
 	size := c.longLog()
 	var sources []*testNode
 	var addresses []string
 	for i := range 3 {
 		log := feedtest.NewLog(c.log.Genesis)
 		c.copyInto(log, c.log.Blocks)
+		// The quickest source gets the most, so all must be as quick as each other, whichever goroutine runs first.
+		log.Spoil.Store(new(func(s *local.Span) { time.Sleep(time.Duration(s.Certificate.Size-s.First) * time.Microsecond) }))
 		sources = append(sources, c.start(Config{Name: fmt.Sprint("source-", i), Log: log}))
 		addresses = append(addresses, sources[i].cfg.Address)
 	}
@@ -88,8 +95,13 @@ func TestAWideGapIsFetchedFromSeveralSources(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.awaitSize(size, n)
-	if len(n.log.Refusals()) > 1 {
-		t.Errorf("refused %v, want the forger's first block at most", n.log.Refusals())
+	if len(n.log.Refusals()) != 1 {
+		t.Errorf("refused %v, want the forger's first block only", n.log.Refusals())
+	}
+	for _, honest := range []*testNode{sources[0], sources[2]} {
+		if served := honest.log.Served.Load(); served < int64(size)/4 {
+			t.Errorf("%s served %d of %d entries", honest.cfg.Name, served, size)
+		}
 	}
 }
 

@@ -68,7 +68,7 @@ func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 	for v.Submit(big, done) == nil {
 		taken++
 	}
-	if err := v.Submit(big, done); !errors.Is(err, ErrFull) || taken != 27 {
+	if err := v.Submit(big, done); !errors.Is(err, ErrFull) || taken != 15 {
 		t.Fatalf("it took %d MiB and then said %v", taken, err)
 	}
 	_, _, waiting := v.intake.take()

@@ -10,7 +10,6 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/voter"
@@ -18,8 +17,7 @@ import (
 )
 
 func TestAFullIDWindowStopsOnlyNewCommands(t *testing.T) {
-	testkit.Slow(t)
-	const ids, horizon = 20, 15 * time.Second
+	const ids, horizon = 20, 5 * time.Second
 	t.Setenv(voter.WindowVariable, fmt.Sprint(ids))
 	c := testcluster.Start(t, testcluster.Options{Horizon: horizon})
 	user, a := c.Client("admin"), c.Voters[0]
@@ -32,7 +30,7 @@ func TestAFullIDWindowStopsOnlyNewCommands(t *testing.T) {
 	}
 	c.AwaitAlarm(a.Name, "id_window_full")
 
-	brief, cancel := context.WithTimeout(c.Context(), horizon/3) // The client tries until then, and must have had a refusal.
+	brief, cancel := context.WithTimeout(c.Context(), time.Second)
 	defer cancel()
 	refused := client.Command{ID: client.NewID(), Opaque: true}
 	if _, err := user.Submit(brief, refused); err == nil || !strings.Contains(err.Error(), "remember as many ids") {

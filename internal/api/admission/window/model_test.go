@@ -11,7 +11,7 @@ import (
 const (
 	ms      = time.Millisecond
 	cost    = 1250
-	largest = 24 << 20
+	largest = 24 << 20 // what a million commands a second need; a voter gives half of it
 )
 
 // cluster is three lanes behind one bottleneck, with their clients, in steps of a millisecond.
