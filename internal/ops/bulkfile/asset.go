@@ -184,7 +184,7 @@ func (f Format) places(u unit) int {
 // amount reads an amount, and gives it in the ledger's smallest unit. bare says that it has neither decimal places nor a sign.
 func (f Format) amount(cell string, u unit) (amount int64, bare bool, _ error) {
 	number, sign := cutSign(cell)
-	r, err := onlyReading(cell, f.readings(number))
+	r, err := onlyReading(cell, f.amountReadings(number))
 	if err != nil {
 		return 0, false, err
 	}

@@ -48,6 +48,22 @@ func (f Format) readings(text string) (found []reading) {
 	return found
 }
 
+var scientific = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[Ee]\+(\d\d?)$`)
+
+// amountReadings also takes a spreadsheet's 1.2345E+03. If that was rounded, the control total shows it.
+func (f Format) amountReadings(text string) []reading {
+	if found := f.readings(text); found != nil {
+		return found
+	}
+	parts := scientific.FindStringSubmatch(text)
+	if parts == nil {
+		return nil
+	}
+	shift, _ := strconv.Atoi(parts[3])
+	digits := parts[2] + strings.Repeat("0", max(0, shift-len(parts[2])))
+	return []reading{{parts[1] + digits[:shift], digits[shift:]}}
+}
+
 func onlyReading(cell string, found []reading) (reading, error) {
 	switch {
 	case len(found) == 1:

@@ -60,10 +60,19 @@ func (f *File) WriteWithReferences(w io.Writer, name string) error {
 	for digest, places := range equals {
 		slices.SortStableFunc(places, func(a, b int) int { return bytes.Compare(f.Line(a).Memo, f.Line(b).Memo) })
 		for i, place := range places {
-			references[place] = fmt.Sprintf("%s-%x-%d", name, digest[:8], i+1)
+			references[place] = fmt.Sprintf("%s-%s-%d", name, inLetters(digest[:8]), i+1)
 		}
 	}
 	return f.write(w, references, func(int) bool { return true })
+}
+
+// inLetters has no digits and spells no word, so that to find and replace an account or a name in the copy changes no reference.
+func inLetters(hash []byte) (text []byte) {
+	const letters = "bcdfghjkmnpqrstv"
+	for _, b := range hash {
+		text = append(text, letters[b>>4], letters[b&15])
+	}
+	return text
 }
 
 // asWritten gives a command whose amounts depend only on their text, so that no --decimals changes its reference. They may wrap around.

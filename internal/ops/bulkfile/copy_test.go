@@ -33,7 +33,7 @@ func withReferences(t *testing.T, text, name string, format Format) (lines []str
 func TestReferencesFollowFromTheNameAndThePaymentAlone(t *testing.T) {
 	cents := Format{Decimals: new(2), Total: "26", Ignore: []string{"name"}}
 	want := withReferences(t, "from,to,amount,memo\n1,2,12.50,a\n1,2,12.50,b\n1,3,1,\n", "may", cents)
-	if want[1] != `transfer 1250 from 1 to 2, reference "may-28c65c178ddc88d0-1" a` {
+	if want[1] != `transfer 1250 from 1 to 2, reference "may-dmrjhrckmssrmmsb-1" a` {
 		t.Errorf("a copy that was paid would get other references: %q", want)
 	}
 	for _, text := range []string{

@@ -22,7 +22,11 @@ func checkSpelling(text string) error {
 	first, _ := utf8.DecodeRuneInString(text)
 	last, _ := utf8.DecodeLastRuneInString(text)
 	numbered := first == '#' && len(text) > 1 && !notDigit(rune(text[1])) // as in #1042, and not in #N/A
-	if (isWordy(first) || numbered) && (isWordy(last) || last == ')') && !strings.ContainsFunc(text, isUnseen) && !strings.Contains(text, "  ") && norm.NFC.IsNormalString(text) {
+	if !norm.NFC.IsNormalString(text) {
+		return fmt.Errorf("its reference, %+q, has accents apart from their letters, so the same bill from another program would look new; "+
+			"unless it was ever sent so, save the file in Unicode's composed form, NFC", text)
+	}
+	if (isWordy(first) || numbered) && (isWordy(last) || last == ')') && !strings.ContainsFunc(text, isUnseen) && !strings.Contains(text, "  ") {
 		return nil
 	}
 	return fmt.Errorf("its reference is %+q, and a reference begins and ends with a letter or digit, and has only visible characters and single spaces; "+

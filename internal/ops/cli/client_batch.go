@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -77,7 +78,24 @@ A close is final, and stops every sender of that name, even one that has not beg
 			if err := ledger.Check(c); err != nil {
 				return withExit(exitUsage, err)
 			}
-			return a.submit(command, f, client.LedgerCommand(c, ""))
+			if err := a.submit(command, f, client.LedgerCommand(c, "")); err != nil {
+				return err
+			}
+			a.warnIfUnbegun(command.Context(), c.Batch)
+			return nil
 		},
+	})
+}
+
+// warnIfUnbegun keeps a mistyped name from passing for the close of a batch that goes on. The close is saved, so a failed read changes nothing.
+func (a *app) warnIfUnbegun(ctx context.Context, name string) {
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	_ = a.withReader("", func(r *client.Reader) error {
+		answer, err := r.Query(ctx, ledger.BatchQuery(name, ledger.Digest{}), client.Freshness{Barrier: true})
+		if state, unread := ledger.ParseAnswer[ledger.BatchState](answer.Data); unread == nil && state.File == (ledger.Digest{}) {
+			fmt.Fprintf(a.stderr, "No file had been sent as %s, and now none can be. If you meant another batch, that is still open: see tally batch list.\n", name)
+		}
+		return err
 	})
 }

@@ -95,7 +95,7 @@ func TestAFileIsPaidOnceAndCorrectedUnderANewName(t *testing.T) {
 	s.want(4, "reference_reused", send("dearer", "2,3,11,000417\n", "11")...)
 	s.wantBalance(3, 61)
 	s.want(2, "cancel", "batch", "cancel", "july")
-	s.MustRun("batch", "close", "july")
+	s.want(0, "No file had been sent as july", "batch", "close", "july")
 	s.want(4, "is closed", send("july", "2,3,1,D\n", "1")...)
 }
 
