@@ -6,6 +6,7 @@
 - **Fix.** If the file is shorter than that of the batch's newest run, the memos of its paid lines are read. If putting back those that it lacks gives that run's digest, a line is named and nothing is sent.
 - **Tests.** `TestAnUnpaidLineDoesNotPassForAnEqualOneThatWasTakenOut` and `TestAPaidLinesMemoMayChangeAsAnUnpaidLineIsTakenOut`.
 - **Cost.** A run of a shortened file first reads the entry of each paid line with no reference: about 4 s for 50,000, on three cores that also ran the cluster.
-- **Still open.** With other edits too, the line still passes for paid. `TestAnUnpaidLineDoesNotPassForAPaidOneAmidOtherEdits` shows it.
+- **Then left open.** With other edits too, the line still passes for paid. `TestAnUnpaidLineDoesNotPassForAPaidOneAmidOtherEdits` shows it.
 - **The attempt.** A wider rule refused any edited file of an unfinished batch that lacked a paid line's memo. It stopped those cases with edits, and was taken out: it also refused honest changes of memos,
   which the manual allows and the checker's clerk makes in every run. The ledger keeps only a digest of a run's lines, and no list of the unpaid ones, which a whole fix needs.
+- **Ended** by [a rule](../files-by-reference.md), which replaces the fix and the tests above. Every line has a reference, so no two are equal. See `TestALineWithNoReferenceOrAGuardedOneStopsItsFile`.

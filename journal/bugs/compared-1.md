@@ -7,6 +7,7 @@
 - **Fix.** `believe` puts a refusal to the voters, and it stands only if two give the same kind. Otherwise the answer of one that does not refuse is proved or confirmed as usual.
 - **Test.** `TestOneVotersRefusalSettlesNoRead` in `client`.
 - **Cost.** A refused read takes a further round trip, to two voters. Where two are not in reach it is `ErrUnavailable`, with the refusal in its text.
-- **Still open** for two voters that give the same false answer. Version 5 takes `BeginRun.Compared` on the sender's word, and the sender takes from answers which notes are missing.
+- **Then left open** for two voters that give the same false answer. Version 5 takes `BeginRun.Compared` on the sender's word, and the sender takes from answers which notes are missing.
   `TestAFalseAnswerRepeatsNoPaymentThatLacksANote` in `internal/ops/bulk` is expected to fail.
 - **Why no system of three voters could do better.** Two voters must be able to save an entry without the third. So two that lie can certify a log that lacks the first payment, or book the line twice themselves, whatever the ledger checks.
+- **Ended** by [a rule](../files-by-reference.md), which replaces the fix and the tests above. Every line has a reference, which the ledger checks itself, so no answer decides whether a bill is paid. See `TestACarelessClerkPaysEachBillOnce`, whose false answers now spare nothing.

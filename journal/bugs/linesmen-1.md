@@ -6,4 +6,5 @@
 - **Fix.** `sum.go` owns what a sum looks like, with signs made of letters, newer codes and the digits of any script. A reading is judged by what it would pay, whether or not its reference and date would be taken.
 - **Tests.** `TestNoCurrencyOrScriptHidesASplitCell` and `TestNoFaultOfAReferenceOrDateHidesASplitAccount` failed without the fix. The tester's script now passes.
 - **Cost.** A memo or reference such as `RM 75` needs quotes or a total wherever `75` did, and a hold wherever a transfer did. Over 300 variants of five ordinary files gave the same results before and after.
-- **Still open.** `75 euros`, `0.5 BTC`, `75k` and `Q75` have the shape of `2 chairs`, `4B` and `Q1`, and are taken for text. One test for all, that the cell holds a number, would refuse `100,101,500,INV-417` and most files like it. So the signs are a list, and a list has an end. Since [reckoners-1](reckoners-1.md), `R75` and `RM75` are text again.
+- **Then left open.** `75 euros`, `0.5 BTC`, `75k` and `Q75` have the shape of `2 chairs`, `4B` and `Q1`, and are taken for text. One test for all, that the cell holds a number, would refuse `100,101,500,INV-417` and most files like it. So the signs are a list, and a list has an end. Since [reckoners-1](reckoners-1.md), `R75` and `RM75` are text again.
+- **Ended** by [a rule](../files-by-reference.md), which replaces the fix and the tests above. A control total is required, and nothing is guessed about sums. See `TestNoAmountHidesASplitAccount`.

@@ -6,3 +6,4 @@
 - **Fix, in part.** `Re` is no sign any more, so a split account before `Re 1` is paid wrongly, as in the last release. No new tester has tried that. The rest is open, and the changelog has the step.
 - **Why the fix of linesmen-1 stays.** Without it `75 kr` pays a wrong account, which is worse than a refusal that names its remedy.
 - **Tests.** `TestAMemoThatBeginsWithReIsNoSum` was seen to fail without the fix. `TestALabelWithAMarkIsNoSum` is expected to fail.
+- **Ended** by [a rule](../files-by-reference.md), which replaces the fix and the tests above. Nothing is guessed about sums. See `TestARowIsRefusedOnlyForAnotherReadingWithTheSameTotal`.
