@@ -11,7 +11,7 @@ import (
 
 // Barrier returns a freshness under which a read, at any node, sees every command saved before this call began.
 // That is proved: the log holds an entry that depends on random bytes which the reader has just chosen.
-// A read with [Freshness].Barrier does this by itself.
+// A read with [Freshness].Barrier does this by itself. A branch in [Config].Branches checks that proof in the reader's place.
 func (r *Reader) Barrier(ctx context.Context) (Freshness, error) {
 	return ask(ctx, r, func(ctx context.Context, n *node) (Freshness, error) {
 		return r.passBarrier(ctx, n, Freshness{Barrier: true})

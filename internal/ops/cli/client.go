@@ -14,7 +14,7 @@ import (
 	"tally/verify"
 )
 
-// clientConfig reads from node if it is given, and otherwise from the branches, the learners and then the voters.
+// clientConfig reads from node if it is given, and otherwise from the learners and then the voters.
 func (a *app) clientConfig(node string) (client.Config, error) {
 	c, err := a.connection()
 	if err != nil {
@@ -30,15 +30,14 @@ func (a *app) clientConfigOf(c connection, node string) (client.Config, error) {
 			nodes = append(nodes, seat.Address)
 		}
 	}
-	branches := c.Settings.Branches
 	if node != "" {
 		if err := config.CheckAddress(node); err != nil {
 			return client.Config{}, usageError("--node: %v", err)
 		}
-		nodes, branches = []string{node}, nil
+		nodes = []string{node}
 	}
 	trust, err := client.NewTrust(c.Genesis)
-	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Branches: branches, Alone: node != "", Dial: c.Dial, Patience: a.timeout}, err
+	return client.Config{Trust: trust, Credentials: c.Credentials, Nodes: nodes, Alone: node != "", Dial: c.Dial, Patience: a.timeout}, err
 }
 
 // withClient runs use with a client, and gives its error the exit code that fits.
@@ -64,15 +63,22 @@ func (a *app) withReaderFor(f *readFlags, use func(*client.Reader) error) error 
 	if f.limit.MaxStaleness < 0 {
 		return usageError("--max-staleness cannot be negative")
 	}
-	settings, err := a.clientConfig(f.node)
+	c, err := a.connection()
 	if err != nil {
 		return err
 	}
-	if settings.Unproved = f.unproved; f.branch != "" {
+	settings, err := a.clientConfigOf(c, f.node)
+	if err != nil {
+		return err
+	}
+	switch settings.Unproved = f.unproved; {
+	case f.branch != "":
 		if err := config.CheckAddress(f.branch); err != nil {
 			return usageError("--branch: %v", err)
 		}
 		settings.Branches, settings.Alone = []string{f.branch}, true
+	case f.onlyShown && f.node == "":
+		settings.Branches = c.Settings.Branches
 	}
 	r, err := client.NewReader(settings)
 	if err != nil {
@@ -110,6 +116,8 @@ type readFlags struct {
 	stale    bool
 	unproved bool
 	limit    client.Freshness
+	// onlyShown says that the command does no more than print the answer. No command pays, or exports, on a branch's word.
+	onlyShown bool
 }
 
 func (f *readFlags) addNode(command *cobra.Command) {
@@ -124,6 +132,7 @@ func (f *readFlags) addUnproved(command *cobra.Command) {
 
 func (f *readFlags) add(command *cobra.Command) *cobra.Command {
 	f.addNode(command)
+	f.onlyShown = true
 	flags := command.Flags()
 	flags.StringVar(&f.branch, "branch", "", "ask only your own branch at this `host:port`, and take its word")
 	command.MarkFlagsMutuallyExclusive("node", "branch")
