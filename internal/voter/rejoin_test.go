@@ -75,7 +75,14 @@ func TestANewcomerThatIsRebuiltAtAnotherAddressRejoins(t *testing.T) {
 
 func TestASeatsHolderRejoinsBesideItsDisplacedProcess(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
+	holder := restartBesideTheOldHost(t, c, "voter_displaced")
+	holder.AwaitReady()
+	mustSaveWithout(t, c, c.Voters[0], holder)
+}
+
+// restartBesideTheOldHost moves seat c to a standby, starts its old process again until that raises an alarm, and restarts the standby.
+func restartBesideTheOldHost(t *testing.T, c *testcluster.Cluster, alarm string) *testcluster.Node {
 	old := c.Voters[2]
 	old.Stop()
 	holder := standby(t, c, old)
@@ -83,12 +90,11 @@ func TestASeatsHolderRejoinsBesideItsDisplacedProcess(t *testing.T) {
 	holder.AwaitReady()
 	c.MustRun("move", "c="+holder.Address)
 	old.Start()
-	old.AwaitOwnAlarm("voter_displaced")
+	old.AwaitOwnAlarm(alarm)
 	holder.Stop()
 	time.Sleep(time.Second) // Its peers look for it at the other address meanwhile.
 	holder.Start("--address", holder.Address)
-	holder.AwaitReady()
-	mustSaveWithout(t, c, c.Voters[0], holder)
+	return holder
 }
 
 func TestAfterAPowerCutTheProcessAtTheListedAddressGetsTheSeat(t *testing.T) {
@@ -125,7 +131,13 @@ func TestAfterAPowerCutTheProcessAtTheListedAddressGetsTheSeat(t *testing.T) {
 
 func TestAVoterThatFailsBackToItsFirstDiskRejoins(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	t.Run("with notaries", func(t *testing.T) { failBack(t, testcluster.Options{}) })
+	t.Run("without", func(t *testing.T) { failBack(t, testcluster.Options{NoNotaries: true}) })
+}
+
+func failBack(t *testing.T, options testcluster.Options) {
+	t.Parallel()
+	c := testcluster.Start(t, options)
 	first := c.Voters[2]
 	first.Stop()
 	second := standby(t, c, first)
@@ -134,7 +146,9 @@ func TestAVoterThatFailsBackToItsFirstDiskRejoins(t *testing.T) {
 	second.AwaitReady()
 	second.Kill()
 	first.Start()
-	first.AwaitOwnAlarm("voter_displaced")
+	if options.NoNotaries { // A notary tells it at once that its disk is out of date.
+		first.AwaitOwnAlarm("voter_displaced")
+	}
 	first.AwaitReady()
 	mustSaveWithout(t, c, c.Voters[0], first)
 }

@@ -135,7 +135,7 @@ func TestASuccessorVotesThoughTheWholeArchiveIsLostWithItsRecentIDs(t *testing.T
 func TestALearnerLendsTheSnapshotThatTheSuccessorWasFoundedOn(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	d := newDrill(t, testcluster.Options{Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Learners: 1, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	learner, older := d.Learners[0], t.TempDir()
 	snapshots := filepath.Join(learner.DataDir, snapshot.Dir)
 	covered := func() []string { return logtest.Must(filepath.Glob(snapshots + "/*" + snapshot.CoveredSuffix)) }
