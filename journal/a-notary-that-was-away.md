@@ -21,7 +21,7 @@ one asked the seats for a proof of their state, which they cannot give while the
 | A roll call ended the lapse whenever it ran | A notary that is cut off from its voter alone could be confirmed just before the resume replaces it. | A lease runs from an exchange with the voter that came before the roll call. |
 | It held back only a proven voter | Two rebooted voters beside paused notaries are "assured", and make their own permit, under which they are not proven. | It holds back every write on which a voter would speak. |
 | The seats answered with no credential | The network may lie. | The notary checks each seat's certificate and name. |
-| The kept seat told by its epoch | The two new notaries' voters can certify the handover alone. A third seat that fails in that moment comes back knowing nothing. | The resume has the kept notary write down that the epoch is to end, before it appoints any. |
+| The kept seat told by its epoch | The two new notaries' voters can certify the handover alone. A third seat that fails in that moment comes back knowing nothing. `TestTheKeptNotaryTellsOfAResumeWhoseEndItNeverSaw` gets a second receipt on real processes without the fix. | The resume has the kept notary write down that the epoch is to end, before it appoints any. |
 | It held under all rules | Older voters do not answer the question, so a rolling upgrade would stop. | Only a voter under rules 6 asks for it, in each request. |
 | Every restart was a lapse | An upgrade or a crash of a notary, while another region is away, would stop the log. | The lease is in a mark, so it outlasts the process and no boot. |
 

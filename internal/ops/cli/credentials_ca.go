@@ -180,6 +180,13 @@ func (a *app) finishOnline(ctx context.Context, s *site.Site, dir string, force 
 	var strays []site.Stray
 	err := a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error {
 		c, err := a.connection()
+		if err != nil {
+			return err
+		}
+		orphans, err := s.RevokeOrphanedNotaries(ctx, cluster)
+		for _, name := range orphans {
+			fmt.Fprintf(a.stderr, "The notary %s does not answer, and its voter has lost its seat. It is revoked.\n", plain(name))
+		}
 		if err == nil {
 			strays, err = s.FinishOnline(ctx, cluster, force, c.Credentials.Status().Serial)
 		}

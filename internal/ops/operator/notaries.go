@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
@@ -158,4 +159,22 @@ func (o *Operator) hearNotaries(ctx context.Context, c Cluster) (witnesses []Wit
 // calls reports whether a voter takes the notary at an address for its own. One that has succeeded another there must be appointed.
 func (n Node) calls(address string) bool {
 	return n.notary().GetAddress() == address && !n.notary().GetStranger()
+}
+
+// OrphanedNotaries returns the addresses that the log lists only for voters which have lost their seats, and at which nobody answers.
+// It returns none unless all three voters say which notaries they use.
+func (o *Operator) OrphanedNotaries(ctx context.Context) (addresses []string) {
+	cluster, _ := o.SurveyVoters(ctx) // It then has no voters.
+	var used []string
+	for _, voter := range cluster.Voters {
+		if voter.Status == nil {
+			return nil
+		}
+		listed := voter.Status.GetNotaries()
+		used = append(used, listed[voter.Name], voter.notary().GetAddress(), voter.notary().GetNextAddress())
+		addresses = slices.AppendSeq(addresses, maps.Values(listed))
+	}
+	answers := o.crawl(ctx, slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(used, address) }), func(*tallyv1.NodeStatus) []string { return nil })
+	maps.DeleteFunc(answers, func(_ string, a answer) bool { return a.status != nil || ctx.Err() != nil })
+	return slices.Sorted(maps.Keys(answers))
 }

@@ -1,6 +1,7 @@
 package site
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/notary/registry"
+	"tally/internal/ops/operator"
 	"tally/internal/storage/disk"
 	"tally/internal/voter"
 	"tally/verify"
@@ -59,8 +61,27 @@ func (n Notaries) Holders(node Node) []Holder {
 }
 
 // HasNotaries reports whether the folder has issued a notary that is not revoked.
-func (s *Site) HasNotaries() bool {
-	return slices.ContainsFunc(s.authority.Latest(), func(issued pki.Issued) bool { return slices.Equal(issued.Roles, pki.Notary.Names()) })
+func (s *Site) HasNotaries() bool { return slices.ContainsFunc(s.authority.Latest(), isNotary) }
+
+func isNotary(issued pki.Issued) bool { return slices.Equal(issued.Roles, pki.Notary.Names()) }
+
+// RevokeOrphanedNotaries revokes and names those that were lost with their voters. A successor's founding cannot tell them from survivors,
+// which may yet prove a revocation to it.
+func (s *Site) RevokeOrphanedNotaries(ctx context.Context, cluster *operator.Operator) (names []string, _ error) {
+	addresses := cluster.OrphanedNotaries(ctx)
+	for _, issued := range s.authority.Latest() {
+		if !isNotary(issued) || !slices.Contains(addresses, s.addressOf(issued.Name)) {
+			continue
+		}
+		if _, err := s.Revoke(issued.Name); err != nil {
+			return names, err
+		}
+		names = append(names, issued.Name)
+	}
+	if len(names) == 0 {
+		return nil, nil
+	}
+	return names, s.Publish(ctx, cluster)
 }
 
 // furnishNotary gives a notary's folder its registry, unless it has one from an earlier credential.

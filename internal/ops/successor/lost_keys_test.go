@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"tally/internal/net/pki"
@@ -96,4 +97,20 @@ func TestASuccessorTakesTheKeysWhoseRenewalsItHasLost(t *testing.T) {
 	if got := d.balance(d.Voters[0], d.submit(pay(2))); got != 3 {
 		t.Errorf("the balance is %d", got)
 	}
+}
+
+func TestASuccessorsRotationRevokesOnlyTheLostVotersNotaries(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{})
+	d.MustRun("credentials", "delegate", "--dir", d.Dir)
+	d.MustRun("status", "--wait")
+	d.submit(pay(1), d.Voters...)
+	d.Voters[0].Stop()
+	d.foundOnTheFirstVoter()
+	d.MustRun("credentials", "rotate-ca", "begin", "--dir", d.Dir, "--timeout", "1m")
+	out := d.Run("credentials", "rotate-ca", "finish", "--dir", d.Dir)
+	if out.Code != 0 || strings.Count(out.Stderr, "It is revoked") != 2 || !strings.Contains(out.Stderr, "b-notary") || !strings.Contains(out.Stderr, "c-notary") {
+		t.Fatalf("%+v", out)
+	}
+	d.submit(pay(2))
 }
