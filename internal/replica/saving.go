@@ -10,6 +10,7 @@ import (
 	"tally/internal/replica/snapshot"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
+	"tally/verify"
 )
 
 // A small state is saved whole. A large one is saved whole once, and then as deltas, so that a start replays little.
@@ -96,7 +97,8 @@ func (s *instance) plan(f *frozen) plan {
 	grown := max(f.work-s.saved.wholeWork, int64(stored.Written-folder.written.Load())*3/4)
 	whole := !folding && (lost || due(grown, snapshotEvery(size, limit, stored.Space.Free)))
 	written, tracked := s.tables.UnsavedBytes()
-	if !tracked || size <= smallSnapshot || isShort(size, stored.Space.Free) {
+	mayGoBack := s.r.Facts().Rules() < verify.SixthRules // The release of rules 5 knows no deltas.
+	if !tracked || mayGoBack || size <= smallSnapshot || isShort(size, stored.Space.Free) {
 		return plan{whole: whole}
 	}
 	delta := s.saved.since != nil || due(max(f.work-s.saved.work, workPerWritten*written), deltaEvery(size, limit))

@@ -54,16 +54,21 @@ type largeState struct {
 }
 
 func newLargeState(t *testing.T) *largeState {
+	l := openLargeState(t, verify.Rules)
+	l.snapshot(l.node)
+	return l
+}
+
+func openLargeState(t *testing.T, rules uint64) *largeState {
 	w := newWorld(t)
 	a, _ := w.add("voter-a"), w.add("voter-b")
 	l := &largeState{w, w.add("learner", snapshotOften), rand.New(rand.NewPCG(1, 2)), 1}
 	w.submit(ledger.Open{Issuing: true})
-	w.amend(a.Upgrade()...)
+	w.amend(a.UpgradeTo(rules, rules)...)
 	w.amend(a.Facts().Get(verify.FactTrust, "").Set([]byte("set")))
 	for range 3 {
 		l.open(ledger.MaxOpen)
 	}
-	w.snapshot(l.node)
 	return l
 }
 
@@ -209,4 +214,17 @@ func TestAPeerGetsTheStateAfterTheDeltas(t *testing.T) {
 	late.cut(false)
 	l.agree(late)
 	late.provedBalance("set")
+}
+
+// The last release can neither load a delta nor delete it, and may yet run on this folder.
+func TestNoDeltaIsSavedBeforeRules6(t *testing.T) {
+	l := openLargeState(t, verify.FifthRules)
+	opened := l.size()
+	l.until("the large state is saved", func() bool {
+		l.world.log.Append(verify.Entry{ID: logtest.Entry(int(l.size())).ID, Kind: verify.KindOpaque, Submitter: logtest.Issuer, Attachment: make([]byte, 64<<10)})
+		return l.Status().Snapshot > opened
+	})
+	if deltas := l.deltas(); len(deltas) > 0 {
+		t.Errorf("it has saved %v", deltas)
+	}
 }
