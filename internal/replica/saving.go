@@ -65,6 +65,7 @@ func deltaEvery(size, limit int64) int64 {
 type saved struct {
 	size            uint64 // the checkpoint that was saved last, or that it was restored from; or zero
 	work, wholeWork int64  // instance.work there, and at the last whole snapshot
+	badTrees        bool   // the hashes that were saved with it are unusable, so the next is saved whole
 	// since is what has been written from there up to the last checkpoint that was to be saved.
 	since state.Unsaved
 }
@@ -91,7 +92,7 @@ func (s *instance) reserve(f *frozen) (p plan, due bool) {
 
 func (s *instance) plan(f *frozen) plan {
 	folder, stored, size, limit := s.r.snapshots, s.r.store.Status(), f.snapshot.Size(), s.r.cfg.SnapshotEvery
-	folding, lost := folder.folding.Load(), folder.lost.Load()
+	folding, lost := folder.folding.Load(), folder.lost.Load() || s.saved.badTrees
 	due := func(work, every int64) bool { return float64(work) >= folder.stagger*float64(every) }
 	// Under light traffic most of the log is empty blocks, which are no work to replay but still take room.
 	grown := max(f.work-s.saved.wholeWork, int64(stored.Written-folder.written.Load())*3/4)
@@ -134,7 +135,7 @@ func (s *instance) save(p plan, m snapshot.Manifest, f *frozen) {
 	if err != nil {
 		return
 	}
-	s.saved.size, s.saved.work, s.saved.since = m.Size, f.work, nil
+	s.saved.size, s.saved.work, s.saved.since, s.saved.badTrees = m.Size, f.work, nil, false
 	if !p.trees { // No delta may build on it.
 		s.saved.size = 0
 	}
