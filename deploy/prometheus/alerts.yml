@@ -9,6 +9,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: "Start it, or repair its network. tally status shows what the others see."
+      # A missed scrape resets the other alerts' "for", and a good one resets TallyNodeDown's. One restart is two changes.
+      - alert: TallyNodeFlapping
+        expr: avg_over_time(up{job="tally"}[10m]) < 0.9 and changes(up{job="tally"}[10m]) > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to answer."
+          action: "Read its log, since it may be crashing. Otherwise check its network."
       - alert: TallyNoQuorum
         expr: (sum by (cluster) (tally_voter_voting) or 0 * count by (cluster) (up{job="tally"})) < 2
         for: 30s

@@ -65,3 +65,16 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{cluster="x"}', value: 1}
+
+  - name: a node that keeps crashing is named, and one that restarts once is not
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tally",instance="seldom"}', values: 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0}
+      - {series: 'up{job="tally",instance="often"}', values: 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0 1 0 0 0}
+      - {series: 'up{job="tally",instance="once"}', values: 1x20 0x8 1x60}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TallyNodeFlapping",alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{instance="seldom"}', value: 1}
+          - {labels: '{instance="often"}', value: 1}
