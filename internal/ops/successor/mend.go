@@ -243,7 +243,7 @@ func (e *estate) replayRemains(stretches []*held) []*held {
 		}
 		if m.JournalDamaged && (u.Left > 0 || len(u.Unslotted.Runs) > 0) {
 			signed := h.end() + u.Left
-			longer := h.withUnslotted(u.Unslotted)
+			longer := h.withUnslotted(h.beforeClaim(u.Unslotted))
 			if !slices.ContainsFunc(stretches, func(other *held) bool { return other.end() > h.end() && !longer.continues(other.end(), other.Root) }) {
 				h = longer
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
+	"tally/internal/references"
 	"tally/verify"
 )
 
@@ -146,9 +147,13 @@ func (h *held) agrees(decided verify.Tail) bool {
 	return !decided.After(h.last) || slices.Contains(h.Tails, decided) || h.unslotted && h.continues(decided.Size, decided.Root) && !h.outlivedBy(decided)
 }
 
-// outlivedBy reports that a tail within the stretch has forgotten the id of a later entry, which so was never saved there.
+// outlivedBy reports that a tail within the stretch has forgotten the id of a later entry, or is past the end of a later batch's search.
+// That entry or batch then was never saved there, and its senders may have been told so.
 func (h *held) outlivedBy(t verify.Tail) bool {
-	return slices.ContainsFunc(h.entries[t.Size-h.First:], func(e verify.Entry) bool { return e.Kind.FromClient() && e.ID.Time() <= t.Forgotten })
+	return slices.ContainsFunc(h.entries[t.Size-h.First:], func(e verify.Entry) bool {
+		var s references.Search
+		return e.Kind.FromClient() && e.ID.Time() <= t.Forgotten || e.Kind == verify.KindSearch && s.Parse(e.Command) == nil && s.Until <= t.Time
+	})
 }
 
 // tip is the last of a voter's slots.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
+	"tally/verify"
 )
 
 // takeVotes goes on with the survivors' uncertified slots. A lost voter may have completed the certificate of any of them,
@@ -49,6 +50,26 @@ func (h *held) withUnslotted(u consensus.Unslotted) *held {
 		}
 	}
 	return &longer
+}
+
+// beforeClaim is those batches' entries up to the first claim of a run of references. They may be inherited in another order than
+// they had, or without some that lay between them. The run could then have other rows, and no file would ever match the claimed root.
+func (h *held) beforeClaim(u consensus.Unslotted) consensus.Unslotted {
+	tree, runs := h.treeAt(h.end()), []verify.Run(nil)
+	for _, run := range u.Runs {
+		n := 0
+		for ; n < run.Len() && run.Kind(n) != verify.KindRun; n++ {
+			tree.Push(run.Leaf(n))
+		}
+		if n > 0 {
+			runs = append(runs, run.Slice(0, n))
+		}
+		if n < run.Len() {
+			break
+		}
+	}
+	u.Runs, u.Tail.Size, u.Tail.Root = runs, tree.Size(), tree.Root()
+	return u
 }
 
 // oweLostVotes is for a founding in which no sitting voter has survived with all its votes. Nothing then says how many entries they were for.
