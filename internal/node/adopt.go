@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -27,10 +23,7 @@ func AdoptState(ctx context.Context, settings config.Node, address string) (_ ve
 	if err != nil {
 		return verify.State{}, err
 	}
-	if !slices.ContainsFunc(store.Names(), func(name string) bool {
-		_, err := os.Stat(filepath.Join(settings.Data, name))
-		return !errors.Is(err, fs.ErrNotExist)
-	}) {
+	if !store.Exists(disk.OS{}, settings.Data) {
 		return verify.State{}, fmt.Errorf("%s holds no log; if the node runs with --data, give that here too", settings.Data)
 	}
 	s, err := store.Open(store.Options{Dir: settings.Data, Genesis: party.Genesis, Thin: settings.Thin})

@@ -23,6 +23,12 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	ctx = bucket.FromMedium(ctx)
 	packed, unlisted := a.Packed(ctx) // First, so that it is never more than one writer's step ahead of the seals.
 	r := newReplay(o)
+	if err := a.Identify(ctx); errors.Is(err, archive.ErrUnlabelled) {
+		r.report.Gaps = append(r.report.Gaps, "whether this is the whole archive, since it has no label of this cluster, and so no node uses it. "+
+			"It may be an unfinished copy, or lie under a mount point; if it is the archive, run tally archive init")
+	} else if err != nil {
+		return r.finish(err)
+	}
 	err = r.readArchive(ctx, a)
 	for more := true; more; {
 		fault, bad := errors.AsType[*Fault](err)

@@ -155,6 +155,9 @@ func (to Target) match(ctx context.Context, places []string, sound, end uint64, 
 			err = checkOutside(a.Folder(), to.Data)
 		}
 		if err == nil {
+			err = a.Identify(ctx)
+		}
+		if err == nil {
 			err = errors.Join(readSound(a), a.CheckRange(ctx, sound, end))
 		}
 		if err == nil && sound < end {

@@ -98,12 +98,13 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 			err = withExit(exitUnavailable, err)
 		}
 	default:
+		dir := dataFolderIn(location)
 		if options.End != nil {
 			waiting, cancel := a.deadline(ctx)
-			audit.AwaitFolder(waiting, dataFolderIn(location), genesis, options.End.Size)
+			audit.AwaitFolder(waiting, dir, genesis, options.End.Size)
 			cancel()
 		}
-		report, err = audit.Folder(ctx, dataFolderIn(location), options)
+		report, err = audit.Folder(ctx, dir, options)
 	}
 	_ = bar.Finish()
 	if err != nil {
@@ -157,10 +158,10 @@ func isArchive(location string) bool {
 	})
 }
 
-// dataFolderIn also takes the folder of a node's settings.
+// dataFolderIn also takes the folder of a node's settings, and then gives the one in which that node last ran.
 func dataFolderIn(dir string) string {
 	if node, err := config.ReadNode(filepath.Join(dir, config.NodeFile)); err == nil && node.Data != "" {
-		return node.Data
+		return lastUsed(node.Data)
 	}
 	return dir
 }

@@ -55,9 +55,10 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	return command
 }
 
-// readNodeAndGenesis reads a node's settings. data, unless empty, overrides its data folder.
-func readNodeAndGenesis(ctx context.Context, node, data string) (config.Node, verify.Genesis, error) {
+// readNodeAndGenesis reads a node's settings. data, unless empty, overrides its data folder. fills says that the command may begin with an empty one.
+func readNodeAndGenesis(ctx context.Context, node, data string, fills bool) (config.Node, verify.Genesis, error) {
 	settings, err := config.ReadNode(node)
+	usual := settings.Data
 	switch {
 	case err != nil:
 	case data != "":
@@ -69,6 +70,9 @@ func readNodeAndGenesis(ctx context.Context, node, data string) (config.Node, ve
 	}
 	if err == nil {
 		err = config.CheckVolume(settings)
+	}
+	if err == nil {
+		err = checkIsItsFolder(usual, settings, fills)
 	}
 	if err != nil {
 		return settings, verify.Genesis{}, err
@@ -87,7 +91,7 @@ func (a *app) entryProgress(description string) (progress backup.Progress, finis
 }
 
 func (a *app) takeBackup(command *cobra.Command, dir, node, data string, rate int64) error {
-	settings, genesis, err := readNodeAndGenesis(command.Context(), node, data)
+	settings, genesis, err := readNodeAndGenesis(command.Context(), node, data, false)
 	if err != nil {
 		return err
 	}
@@ -136,7 +140,7 @@ Entries that the node has and the backup lacks are deleted only once the archive
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			settings, genesis, err := readNodeAndGenesis(command.Context(), node, data)
+			settings, genesis, err := readNodeAndGenesis(command.Context(), node, data, true)
 			if err != nil {
 				return err
 			}

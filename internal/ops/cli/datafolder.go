@@ -10,14 +10,91 @@ import (
 	"path/filepath"
 	"time"
 
+	"tally/internal/net/pki"
 	"tally/internal/node/config"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
+	"tally/verify"
 )
 
-// leftName is a file in the folder that a node's settings name, with the folder that --data last gave it instead.
-const leftName = "left-for"
+const (
+	// leftName is a file in the folder that a node's settings name, with the folder that --data last gave it instead.
+	leftName = "left-for"
+	// userName is a file in a data folder, with the name of the node that last ran there.
+	userName = "node"
+)
+
+// lastUsed is the folder in which a node last ran, given the one in its settings.
+func lastUsed(usual string) string {
+	if left, err := os.ReadFile(filepath.Join(usual, leftName)); err == nil {
+		return string(left)
+	}
+	return usual
+}
+
+// noteUser writes a node's name into the data folder that it has accepted.
+func noteUser(settings config.Node) error {
+	own, err := pki.ReadCertificate(settings.Credential)
+	if err != nil {
+		return err
+	}
+	path, name := filepath.Join(settings.Data, userName), own.Subject.CommonName
+	if noted, _ := os.ReadFile(path); string(noted) == name {
+		return nil
+	}
+	return disk.WriteFile(disk.OS{}, path, []byte(name))
+}
+
+// checkIsItsFolder is the one test of every command that works on a node's data folder. It refuses a folder that shows itself to be
+// another node's. Unless the command fills it, it also refuses one with no log, if the node last ran elsewhere. It changes nothing.
+func checkIsItsFolder(usual string, settings config.Node, fills bool) error {
+	data := settings.Data
+	if last := lastUsed(usual); !fills && !store.Exists(disk.OS{}, data) && !isSamePath(data, last) {
+		return fmt.Errorf("%s holds no log, and the node last ran in %s; check --data, and what is mounted there", data, last)
+	}
+	own, err := pki.ReadCertificate(settings.Credential)
+	if err != nil {
+		return err
+	}
+	name := own.Subject.CommonName
+	if user, _ := os.ReadFile(filepath.Join(data, userName)); len(user) > 0 && string(user) != name {
+		return fmt.Errorf("the data folder %s is that of %s, and the settings are those of %s; check --config and --data. If you have given it to %[3]s on purpose, delete its file %q",
+			data, user, name, userName)
+	} else if len(user) > 0 {
+		return nil
+	}
+	return checkKeysAreOf(name, settings)
+}
+
+// checkKeysAreOf knows a voter's folder in which only an earlier release has run. The command itself says why a folder cannot be read.
+func checkKeysAreOf(name string, settings config.Node) error {
+	keys, _ := voter.PublicKeys(disk.OS{}, settings.Data)
+	genesis, err := config.ReadGenesis(settings.Genesis)
+	if len(keys) == 0 || err != nil {
+		return err
+	}
+	var handovers []verify.Handover
+	if log, err := store.Open(store.Options{Dir: settings.Data, Genesis: genesis, ReadOnly: true}); err == nil {
+		handovers = log.Handovers()
+		_ = log.Close() // It was only read.
+	}
+	if history, err := verify.NewHistory(genesis, handovers...); err == nil {
+		return voter.CheckOwner(settings.Data, name, keys, history)
+	}
+	return nil
+}
+
+// isSamePath also holds for a folder that does not exist.
+func isSamePath(a, b string) bool {
+	one, err := os.Stat(a)
+	if other, otherErr := os.Stat(b); err == nil && otherErr == nil {
+		return os.SameFile(one, other)
+	}
+	a, _ = filepath.Abs(a)
+	b, _ = filepath.Abs(b)
+	return a == b
+}
 
 // noteFolder leaves word in the folder of a node's settings of where the node starts, or takes that back.
 func noteFolder(usual, used string) error {
@@ -60,15 +137,11 @@ func unlessHung(work func() error) error {
 // and its peers would readmit it as wiped, which makes the true folder a lost one.
 func checkNotAstray(usual, used string) error {
 	err := unlessHung(func() error {
-		last := usual
-		if left, err := os.ReadFile(filepath.Join(usual, leftName)); err == nil {
-			last = string(left)
+		if last := keysLeftIn(usual, used); last != "" {
+			return fmt.Errorf("%s holds no signing key, and this voter's is still in %s; start it with --data %[2]s. "+
+				"To give that folder up and start as a wiped voter, rename it or take its disk away", used, last)
 		}
-		if keys, _ := voter.PublicKeys(disk.OS{}, last); len(keys) == 0 || voter.HasKeys(disk.OS{}, used) { // Keys that cannot be read are a reason to leave.
-			return nil
-		}
-		return fmt.Errorf("%s holds no signing key, and this voter's is still in %s; start it with --data %[2]s. "+
-			"To give that folder up and start as a wiped voter, rename it or take its disk away", used, last)
+		return nil
 	})
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return nil
@@ -76,8 +149,21 @@ func checkNotAstray(usual, used string) error {
 	return err
 }
 
-func noteFolderOrWarn(logger *slog.Logger, usual, used string) {
-	if err := unlessHung(func() error { return noteFolder(usual, used) }); err != nil {
+// keysLeftIn names the folder in which a voter last ran, if that has signing keys and the one in use has none.
+func keysLeftIn(usual, used string) string {
+	last := lastUsed(usual)
+	if keys, _ := voter.PublicKeys(disk.OS{}, last); len(keys) == 0 || voter.HasKeys(disk.OS{}, used) { // Keys that cannot be read are a reason to leave.
+		return ""
+	}
+	return last
+}
+
+// noteStart comes after a start has accepted its folder. One that is refused must not spoil what is known of the true one.
+func noteStart(logger *slog.Logger, usual string, settings config.Node) {
+	if err := noteUser(settings); err != nil {
+		logger.Warn("the node could not write its name into its data folder", "error", err)
+	}
+	if err := unlessHung(func() error { return noteFolder(usual, settings.Data) }); err != nil {
 		logger.Warn("the folder in the settings could not be told where the node runs; give --data to backup, restore and successor", "folder", usual, "error", err)
 	}
 }

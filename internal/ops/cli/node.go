@@ -126,7 +126,7 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
 		Logger: a.logger(options.verbose), OwnsProcess: true, OneClock: options.oneClock,
 	}
-	c.Accepted = func() { noteFolderOrWarn(c.Logger, usual, settings.Data) }
+	c.Accepted = func() { noteStart(c.Logger, usual, settings) }
 	if err := options.lab.apply(&c); err != nil {
 		return err
 	}

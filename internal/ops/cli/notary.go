@@ -53,8 +53,12 @@ which the other two voters admit by themselves. It refuses data that is sound.`,
 		if err != nil {
 			return err
 		}
-		dir := cmp.Or(*data, settings.Data)
+		usual, dir := settings.Data, cmp.Or(*data, settings.Data)
 		if err := party.Credentials.Identity().Require(pki.Notary); err != nil {
+			return err
+		}
+		settings.Data = dir
+		if err := checkIsItsFolder(usual, settings, true); err != nil {
 			return err
 		}
 		if err := registry.Create(disk.OS{}, dir); errors.Is(err, registry.ErrExists) {

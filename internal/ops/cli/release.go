@@ -71,7 +71,7 @@ func (a *app) releaseRunning(ctx context.Context, r operator.Release) (operator.
 }
 
 func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data string) (none operator.Released, _ error) {
-	settings, genesis, err := readNodeAndGenesis(ctx, node, data)
+	settings, genesis, err := readNodeAndGenesis(ctx, node, data, false)
 	if err != nil {
 		return none, err
 	}

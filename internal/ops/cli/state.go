@@ -42,9 +42,13 @@ Choose one healthy node, keep it running, and give its state to each of the othe
 			if err != nil {
 				return err
 			}
+			usual := settings.Data
 			if data != "" {
 				settings.Data = data
-			} else if err := checkNotLeft(settings.Data); err != nil {
+			} else if err := checkNotLeft(usual); err != nil {
+				return err
+			}
+			if err := checkIsItsFolder(usual, settings, false); err != nil {
 				return err
 			}
 			state, err := node.AdoptState(command.Context(), settings, from)

@@ -115,8 +115,8 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 		}
 		return loss != nil
 	})
-	if err == nil && s.Anchor.Size() == 0 {
-		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals either.
+	if err == nil {
+		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals, and an unfinished copy may lack the newest.
 	}
 	return s, err
 }

@@ -138,8 +138,8 @@ func (n *stopped) checkPrunedIn(ctx context.Context, place string) (*Pruned, err
 	return n.describeHoles(ctx, a, anchor)
 }
 
-func checkArchived(ctx context.Context, a *archive.Archive, anchor archive.Anchor) (err error) {
-	size := anchor.Size()
+func checkArchived(ctx context.Context, a *archive.Archive, anchor archive.Anchor) error {
+	size, err := anchor.Size(), a.Identify(ctx) // The new voters take no other place for the archive.
 	for index := uint64(0); index < size && err == nil; index += archive.GroupSize {
 		err = a.Check(ctx, index, size+archive.PackSize-1)
 	}
@@ -150,8 +150,6 @@ func checkArchived(ctx context.Context, a *archive.Archive, anchor archive.Ancho
 				return nil
 			}
 		}
-	} else if unlabelled := a.Identify(ctx); unlabelled != nil {
-		return unlabelled
 	}
 	return err
 }

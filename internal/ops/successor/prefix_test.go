@@ -95,9 +95,7 @@ func TestNoToolTakesABareMountPointForAVotersDisk(t *testing.T) {
 	a.Stop()
 	d.MustRun("backup", backup, "--config", a.Dir)
 	fence := []string{"successor", "fence", filepath.Join(t.TempDir(), "a.json"), "--config", a.Dir}
-	if out := d.MustRun(append(fence, "--data", filepath.Join(t.TempDir(), "mistyped"))...); !strings.Contains(out, "no log in") {
-		t.Errorf("of an empty folder, fence says %q", out)
-	}
+	d.MustFail(1, append(fence, "--data", filepath.Join(t.TempDir(), "mistyped")), "holds no log")
 	testkit.Must(t, jsonfile.Write(filepath.Join(a.Dir, mark.VolumeFile), map[string]string{"data": a.DataDir, "mounted_at": a.DataDir}, 0o644))
 	for _, args := range [][]string{fence, d.join(a), {"backup", backup + "2", "--config", a.Dir}, {"restore", backup, "--config", a.Dir, "--overwrite"}} {
 		d.MustFail(1, args, "nothing is mounted")
