@@ -1,6 +1,7 @@
 package archivist_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tally/client"
 	"tally/internal/storage/archive"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 )
@@ -35,4 +37,17 @@ func TestARunningClusterMovesItsArchive(t *testing.T) {
 	}
 	c.MustRun("audit", to)
 	c.MustFail(1, []string{"archive", "move", t.TempDir(), to}, "no label")
+}
+
+func TestAnArchiveWithNoLabelIsNotSound(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c.MustRun("archive", "init", place)
+	c.Prune(archive.PackSize, c.Voters...)
+	c.MustRun("audit", place)
+	testkit.Must(t, os.Remove(logtest.Must(filepath.Glob(place + "/*/label"))[0]))
+	if out := c.Run("audit", place); out.Code != 7 || !strings.Contains(out.Stderr, "no label") {
+		t.Errorf("the audit gives %+v", out)
+	}
 }

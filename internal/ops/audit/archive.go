@@ -23,11 +23,9 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	ctx = bucket.FromMedium(ctx)
 	packed, unlisted := a.Packed(ctx) // First, so that it is never more than one writer's step ahead of the seals.
 	r := newReplay(o)
-	if err := a.Identify(ctx); errors.Is(err, archive.ErrUnlabelled) {
-		r.report.Gaps = append(r.report.Gaps, "whether this is the whole archive, since it has no label of this cluster, and so no node uses it. "+
-			"It may be an unfinished copy, or lie under a mount point; if it is the archive, run tally archive init")
-	} else if err != nil {
-		return r.finish(err)
+	unlabelled := a.Identify(ctx)
+	if unlabelled != nil && !errors.Is(unlabelled, archive.ErrUnlabelled) {
+		return r.finish(unlabelled)
 	}
 	err = r.readArchive(ctx, a)
 	for more := true; more; {
@@ -48,6 +46,10 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	if err == nil {
 		r.noteUnsealed(packed)
 		err = unlisted
+	}
+	if unlabelled != nil && (r.applier == nil || r.applier.Facts().Switched()) { // The first release wrote no label, and no log past the switch.
+		r.report.Gaps = append(r.report.Gaps, "whether this is the whole archive, since it has no label of this cluster, and so no node uses it. "+
+			"It may be an unfinished copy, or lie under a mount point; if it is the archive, run tally archive init")
 	}
 	return r.finish(err)
 }

@@ -378,16 +378,3 @@ func TestAnAuditReadsWhatWasSavedAgainInsideAGivenUpRange(t *testing.T) {
 		t.Fatalf("%+v; %v", r, r.Fault)
 	}
 }
-
-func TestAnArchiveWithNoLabelIsNotSound(t *testing.T) {
-	b := newBank(20)
-	b.transfers(2*pack, 500)
-	dir := b.archive(t)
-	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Sound {
-		t.Fatalf("with its label: %+v", r)
-	}
-	testkit.Must(t, os.Remove(logtest.Must(filepath.Glob(dir + "/*/label"))[0]))
-	if r := logtest.Must(audit.Archive(t.Context(), dir, b.options())); r.Verdict != audit.Incomplete || len(r.Gaps) != 1 || !strings.Contains(r.Gaps[0], "no label") {
-		t.Fatalf("without it: %+v", r)
-	}
-}

@@ -143,9 +143,6 @@ func (b *bank) archive(t testing.TB) string {
 	dir, source := t.TempDir(), archivetest.NewSource(b.Log, b.results)
 	a := logtest.Must(archive.Open(dir, b.Genesis))
 	b.copiedTo = verify.Tail{Size: archive.PackSize, Root: b.Tree.Frontier(archive.PackSize).Root()}
-	if err := a.Label(t.Context()); err != nil {
-		t.Fatal(err)
-	}
 	logtest.Must(a.Save(t.Context(), source, logtest.Must(a.Save(t.Context(), source, 0, archive.PackSize)), b.Tree.Size()))
 	return dir
 }

@@ -45,9 +45,10 @@ func TestAPrunedBackupReplacesOnlyWhatTheArchiveHolds(t *testing.T) {
 	if n.restore(Target{FS: n.fs, Data: "/empty", Voter: true}) == nil {
 		t.Fatal("a voter with no archive is given a pruned log")
 	}
-	source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
-	logtest.Must(logtest.Must(to.OpenArchive(place)).Save(t.Context(), source, 0, archive.PackSize))
-	testkit.Must(t, n.restore(to))
+	a := n.saveTo(place, archive.PackSize)
+	testkit.Must(t, os.Remove(filepath.Join(a.Folder(), "label")))
+	testkit.WantError(t, n.restore(to), ErrLastCopy)
+	testkit.Must(t, errors.Join(a.Label(t.Context()), n.restore(to)))
 }
 
 func TestNoBackupLiesWhereARestoreWouldDeleteIt(t *testing.T) {
@@ -183,9 +184,16 @@ func (n *node) pruneIntoArchive() (place string) {
 		n.grow()
 	}
 	place = n.t.TempDir()
-	source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
-	logtest.Must(logtest.Must(archive.Open(place, n.Genesis)).Save(n.t.Context(), source, 0, 2*archive.PackSize))
+	n.saveTo(place, 2*archive.PackSize)
 	return place
+}
+
+// saveTo makes a place the archive of the first entries.
+func (n *node) saveTo(place string, size uint64) *archive.Archive {
+	a, source := logtest.Must(archive.Open(place, n.Genesis)), archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
+	testkit.Must(n.t, a.Label(n.t.Context()))
+	logtest.Must(a.Save(n.t.Context(), source, 0, size))
+	return a
 }
 
 func TestABackupOfAnotherHistoryReplacesNothing(t *testing.T) {
@@ -258,8 +266,7 @@ func TestARestoreFindsTheArchiveWhereTheNodeOrTheBackupSays(t *testing.T) {
 		logtest.Must(n.take(nil))
 		to.OpenArchive = func(place string) (*archive.Archive, error) { return archive.Open(place, n.Genesis) }
 		testkit.WantError(t, n.restore(to), ErrLastCopy)
-		source := archivetest.NewSource(n.Log, slices.Repeat([][]byte{[]byte("ok")}, len(n.Entries)))
-		logtest.Must(logtest.Must(to.OpenArchive(place)).Save(t.Context(), source, 0, archive.PackSize))
+		n.saveTo(place, archive.PackSize)
 		testkit.Must(t, errors.Join(n.restore(to), os.RemoveAll(place), os.Mkdir(place, 0o700)))
 	}
 }
