@@ -118,7 +118,9 @@ func TestAStreamGivesWhatTheStatementsDo(t *testing.T) {
 			steps := []func(){
 				func() { pay(20, "memo", 10, 11, 2000) },
 				func() { c.MustRun("upgrade", "finish") },
-				func() { b.book(b.admin, ledger.Open{Account: 2999, Count: 3, Owner: "carol", Amount: 5, From: 1}, "") },
+				func() {
+					b.book(b.admin, ledger.Open{Account: 2999, Count: 3, Owner: "carol", ToBeInvited: true, Amount: 5, From: 1}, "")
+				},
 				func() { pay(6, strings.Repeat("m", 300_000), 10, 3000) },
 				func() { pay(4000, "", slices.Concat([]uint64{2000}, slices.Repeat([]uint64{2001}, 99))...) }, // bob's rows cost less than his chain
 				func() {

@@ -138,21 +138,22 @@ func TestOnlyAHoldFromBeforeVersion4AnswersToItsIndex(t *testing.T) {
 }
 
 func TestOnlyItsPartiesSeeAKeyedRow(t *testing.T) {
-	t.Parallel()
-	b, hold := newBank(t, nil), ledger.HoldID{Reference: "H", Placer: "house"}
-	b.want(ledger.OK, issuer, ledger.Open{Account: 0, Owner: "zero"})
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 9})
-	b.want(ledger.OK, "house", ref("H", ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}))
-	rows := b.provable()[ledger.KeyedTable]
-	for name, want := range map[string][2]bool{"ann": {true, true}, "house": {true, true}, "bob": {false, true}, "zero": {}, issuer: {}} {
-		for i, query := range [][]byte{ledger.MandatePlaceQuery(10, "house"), ledger.HoldPlacesQuery(hold)} {
-			_, err := b.Query(machine.Caller{Name: name}, query)
-			if errors.Is(err, machine.ErrDenied) == want[i] || ask[bool](b, name, ledger.MaySeeQuery(rows[i])) != want[i] {
-				t.Errorf("%s and row %d: %v, want %t", name, i, err, want[i])
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b, hold := newBank(t, nil), ledger.HoldID{Reference: "H", Placer: "house"}
+		b.want(ledger.OK, issuer, ledger.Open{Account: 0, Owner: "zero"})
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 9})
+		b.want(ledger.OK, "house", ref("H", ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}))
+		rows := b.provable()[ledger.KeyedTable]
+		for name, want := range map[string][2]bool{"ann": {true, true}, "house": {true, true}, "bob": {false, true}, "zero": {}, issuer: {}} {
+			for i, query := range [][]byte{ledger.MandatePlaceQuery(10, "house"), ledger.HoldPlacesQuery(hold)} {
+				_, err := b.Query(machine.Caller{Name: name}, query)
+				if errors.Is(err, machine.ErrDenied) == want[i] || ask[bool](b, name, ledger.MaySeeQuery(rows[i])) != want[i] {
+					t.Errorf("%s and row %d: %v, want %t", name, i, err, want[i])
+				}
 			}
 		}
-	}
-	if _, _, err := rowsOf(b.provable()).Hold(hold, ledger.HoldPlaces{Own: ledger.Place{Present: true}}); err == nil {
-		t.Error("the mandate's row passes for the hold's")
-	}
+		if _, _, err := rowsOf(b.provable()).Hold(hold, ledger.HoldPlaces{Own: ledger.Place{Present: true}}); err == nil {
+			t.Error("the mandate's row passes for the hold's")
+		}
+	})
 }

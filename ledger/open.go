@@ -13,6 +13,8 @@ func (b *book) open(submitter string, o Open) (result Result) {
 	switch {
 	case !privileged && (o.Issuing || count > 1 || t.owner != submitter):
 		return Result{Code: Denied}
+	case b.version >= 6 && t.owner != submitter && !o.ToBeInvited && b.step.Unknown != nil && b.step.Unknown(t.owner):
+		return Result{Code: UnknownOwner}
 	case b.anyOpen(o.Account, last):
 		return Result{Code: Exists}
 	case !privileged && b.reservedForAnother(o.Account, submitter):

@@ -155,7 +155,7 @@ func (b *book) equalPayment(h *paymentHasher, s *references.Search, n *name, bat
 			entry = max(entry, s.entry)
 		}
 	}
-	if entry == 0 && b.hasOldLines(n) {
+	if entry == 0 && b.mayRepeatOldLine(n, line) {
 		entry, _, _ = b.bookingIn(s, b.lineKey(n.text, ContentsOf(plain)))
 	}
 	return b.unlessBooked(s, n, line, entry)
@@ -176,7 +176,15 @@ func (b *book) hasOldLines(n *name) bool {
 	return n.blockCount()+len(n.runs) > 0 && row(b.names.Read(n.at)).u32(nameRoundsAt) != 0
 }
 
+// mayRepeatOldLine leaves out a post from version 6 on. It is compared as the transfer that it pays, which no voter can search for.
+func (b *book) mayRepeatOldLine(n *name, line Command) bool {
+	plain, _ := Unwrap(line)
+	_, posts := plain.(Post)
+	return b.hasOldLines(n) && MayRepeat(plain) && (!posts || b.version < 6)
+}
+
 // seesOldLine is [book.sees] for such a line. A line's other spellings are searched with its reference, which is checked when it is booked.
-func (b *book) seesOldLine(n *name, plain Command) bool {
-	return !b.hasOldLines(n) || !MayRepeat(plain) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
+func (b *book) seesOldLine(n *name, line Command) bool {
+	plain, _ := Unwrap(line)
+	return !b.mayRepeatOldLine(n, line) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
 }

@@ -230,16 +230,23 @@ func FuzzExecute(f *testing.F) {
 	for _, pinned := range version4Bytes() {
 		f.Add(pinned.bytes)
 	}
+	_, inEuros := inAsset("EUR")
+	for _, c := range append(inEuros, after(1, ref("R", ledger.Define{})), ledger.Spend{Owner: "ann", Texts: []string{"R"}}) {
+		f.Add(c.Encode())
+	}
 	f.Fuzz(func(t *testing.T, command []byte) {
-		b := newBank(t, nil)
+		b := newBankOf(t, 5+uint64(len(command)%2), nil)
 		b.want(ledger.OK, "ann", ref("H", ledger.Hold{From: 10, To: 20, Amount: 5, Timeout: time.Hour}))
 		b.want(ledger.OK, "ann", ledger.BeginRun{Batch: "feb", Run: 7, Lines: 9})
-		b.want(ledger.OK, "ann", ledger.RunLine{Run: 7, Turn: 1, Command: pay(10, 30, 1)})
+		b.want(ledger.OK, "ann", ledger.RunLine{Run: 7, Turn: 1, Command: ref("L", pay(10, 30, 1))})
 		if c, err := ledger.ParseCommand(command); err == nil && !bytes.Equal(c.Encode(), command) && c.Encode()[0] == command[0] {
 			t.Errorf("%x is a second encoding of %+v", command, c)
 		}
 		_, _ = ledger.ParseBookedLines(command)
 		_, _ = ledger.ParseOpenBatches(command)
+		_, _ = ledger.ParseAsset(command)
+		_, _ = ledger.ParseOwners(command)
+		_, _ = ledger.ParseHolds(command)
 		for _, submitter := range []string{"ann", issuer, ""} {
 			if _, err := ledger.ParseResult(b.execute(submitter, command)); err != nil {
 				t.Error(err)

@@ -47,7 +47,18 @@ func (b *bank) upgradeTo(version uint64) {
 	b.terms.Previous = b.terms.Version
 }
 
-// newBank has the issuing account 1, and 100 in each of ann's account 10, bob's 20 and the house's 30.
+type bankMaker func(t testing.TB, bounds map[string]uint64) *bank
+
+// underVersions5And6 is for the rules that both share.
+func underVersions5And6(t *testing.T, test func(*testing.T, bankMaker)) {
+	for _, version := range []uint64{5, 6} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			test(t, func(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, version, bounds) })
+		})
+	}
+}
+
+// newBank is under version 5. It has the issuing account 1, and 100 in each of ann's account 10, bob's 20 and the house's 30.
 func newBank(t testing.TB, bounds map[string]uint64) *bank { return newBankOf(t, 5, bounds) }
 
 func newBankOf(t testing.TB, version uint64, bounds map[string]uint64) *bank {
@@ -121,178 +132,190 @@ func dated(text string, date time.Time, c ledger.Command) ledger.Referenced {
 }
 
 func TestAReferenceIsBookedOnce(t *testing.T) {
-	b := newBank(t, nil)
-	b.want(ledger.Overdraft, "ann", ref("A", pay(10, 20, 101)))
-	b.want(ledger.OK, "ann", ref("A", pay(10, 20, 5)))
-	first := b.step.Index
-	b = b.restored()
-	for code, repeat := range map[ledger.Code]ledger.Command{
-		ledger.Duplicate:       ref("A", ledger.Transfer{From: 10, To: 20, Amount: 5, Payee: "bob"}),
-		ledger.ReferenceReused: ref("A", pay(10, 20, 6)),
-	} {
-		if got := b.want(code, "ann", repeat).Entry; got != first {
-			t.Errorf("%v names entry %d, want %d", code, got, first)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		b.want(ledger.Overdraft, "ann", ref("A", pay(10, 20, 101)))
+		b.want(ledger.OK, "ann", ref("A", pay(10, 20, 5)))
+		first := b.step.Index
+		b = b.restored()
+		for code, repeat := range map[ledger.Code]ledger.Command{
+			ledger.Duplicate:       ref("A", ledger.Transfer{From: 10, To: 20, Amount: 5, Payee: "bob"}),
+			ledger.ReferenceReused: ref("A", pay(10, 20, 6)),
+		} {
+			if got := b.want(code, "ann", repeat).Entry; got != first {
+				t.Errorf("%v names entry %d, want %d", code, got, first)
+			}
 		}
-	}
-	b.want(ledger.ReferenceReused, "ann", dated("A", today.Add(time.Hour), pay(10, 20, 5)))
-	b.want(ledger.OK, "bob", ref("A", pay(20, 10, 1)))
-	b.want(ledger.Invalid, "ann", dated("B", today.Add(25*time.Hour), pay(10, 20, 5)))
-	b.want(ledger.Invalid, "ann", dated("B", time.UnixMilli(0), pay(10, 20, 5)))
-	b.has(10, 96, 0)
+		b.want(ledger.ReferenceReused, "ann", dated("A", today.Add(time.Hour), pay(10, 20, 5)))
+		b.want(ledger.OK, "bob", ref("A", pay(20, 10, 1)))
+		b.want(ledger.Invalid, "ann", dated("B", today.Add(25*time.Hour), pay(10, 20, 5)))
+		b.want(ledger.Invalid, "ann", dated("B", time.UnixMilli(0), pay(10, 20, 5)))
+		b.has(10, 96, 0)
 
-	b.pass(ledger.Remembered - time.Millisecond)
-	b.want(ledger.Duplicate, "ann", ref("A", pay(10, 20, 5)))
-	b.pass(time.Millisecond)
-	b.want(ledger.TooOld, "ann", ref("A", pay(10, 20, 5)))
-	if got := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", "never")); got.Booked || got.Forgotten != today.UnixMilli() {
-		t.Errorf("a reference that may be forgotten: %+v", got)
-	}
-	b.want(ledger.TooOld, "ann", dated("A", today.Add(time.Millisecond), pay(10, 20, 5)))
-	b.want(ledger.OK, "ann", dated("never", today.Add(time.Millisecond), pay(10, 20, 5)))
+		b.pass(ledger.Remembered - time.Millisecond)
+		b.want(ledger.Duplicate, "ann", ref("A", pay(10, 20, 5)))
+		b.pass(time.Millisecond)
+		b.want(ledger.TooOld, "ann", ref("A", pay(10, 20, 5)))
+		if got := ask[ledger.ReferenceState](b, "ann", ledger.ReferenceQuery("ann", "never")); got.Booked || got.Forgotten != today.UnixMilli() {
+			t.Errorf("a reference that may be forgotten: %+v", got)
+		}
+		b.want(ledger.TooOld, "ann", dated("A", today.Add(time.Millisecond), pay(10, 20, 5)))
+		b.want(ledger.OK, "ann", dated("never", today.Add(time.Millisecond), pay(10, 20, 5)))
+	})
 }
 
 func TestAFloodShortensOnlyItsOwnWindow(t *testing.T) {
-	b := newBank(t, map[string]uint64{"references": 640})
-	for i := range 200 {
-		b.want(ledger.OK, "ann", ref(fmt.Sprint(i), ledger.Note("")))
-	}
-	flood := func(i int) ledger.Command {
-		return dated(fmt.Sprint(i), today.Add(time.Duration(i)*time.Millisecond), ledger.Note(""))
-	}
-	for i := range 50_000 {
-		b.want(ledger.OK, "bob", flood(i))
-	}
-	for i := range 200 {
-		b.want(ledger.Duplicate, "ann", ref(fmt.Sprint(i), ledger.Note("")))
-	}
-	for i := range 50_000 {
-		if result, _ := ledger.ParseResult(b.execute("bob", flood(i).Encode())); result.Code != ledger.Duplicate && (result.Code != ledger.TooOld || i > 49_700) {
-			t.Fatalf("reference %d sent again: %v", i, result.Code)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, map[string]uint64{"references": 640})
+		for i := range 200 {
+			b.want(ledger.OK, "ann", ref(fmt.Sprint(i), ledger.Note("")))
 		}
-	}
-	if cut := ask[ledger.Cut](b, "", ledger.CutQuery()); !bytes.HasPrefix(cut.Name[:], []byte("bob\x00")) {
-		t.Errorf("the cut is %+v", cut)
-	}
-	b.terms.Bounds["references"] = 64
-	b.Begin(b.terms)
-	b.pass(0)
-	if _, any := b.Due(); !any {
-		t.Error("no block is left")
-	}
-	b.want(ledger.TooOld, "ann", ref("0", ledger.Note("")))
+		flood := func(i int) ledger.Command {
+			return dated(fmt.Sprint(i), today.Add(time.Duration(i)*time.Millisecond), ledger.Note(""))
+		}
+		for i := range 50_000 {
+			b.want(ledger.OK, "bob", flood(i))
+		}
+		for i := range 200 {
+			b.want(ledger.Duplicate, "ann", ref(fmt.Sprint(i), ledger.Note("")))
+		}
+		for i := range 50_000 {
+			if result, _ := ledger.ParseResult(b.execute("bob", flood(i).Encode())); result.Code != ledger.Duplicate && (result.Code != ledger.TooOld || i > 49_700) {
+				t.Fatalf("reference %d sent again: %v", i, result.Code)
+			}
+		}
+		if cut := ask[ledger.Cut](b, "", ledger.CutQuery()); !bytes.HasPrefix(cut.Name[:], []byte("bob\x00")) {
+			t.Errorf("the cut is %+v", cut)
+		}
+		b.terms.Bounds["references"] = 64
+		b.Begin(b.terms)
+		b.pass(0)
+		if _, any := b.Due(); !any {
+			t.Error("no block is left")
+		}
+		b.want(ledger.TooOld, "ann", ref("0", ledger.Note("")))
+	})
 }
 
 func TestAssetsPayeesAndTheIssuersControls(t *testing.T) {
-	b := newBank(t, nil)
-	b.want(ledger.WrongAsset, issuer, ledger.Open{Account: 11, Asset: "EUR", Amount: 1, From: 1})
-	b.want(ledger.OK, "ann", ledger.Open{Account: 11, Asset: "EUR"})
-	b.want(ledger.Invalid, "ann", pay(10, 11, 1))
-	b.want(ledger.WrongAsset, "ann", ref("A", pay(10, 11, 1)))
-	b.want(ledger.WrongPayee, "ann", ledger.Transfer{From: 10, To: 20, Amount: 1, Payee: "house"})
-	b.want(ledger.Invalid, issuer, ledger.Open{Account: 12, Owner: "ann "})
-	for _, c := range []ledger.Command{ledger.Limit{Account: 10, Credit: 5}, ledger.Freeze{Account: 10}, ledger.Close{Account: 11}, ledger.Reserve{Last: 9}} {
-		b.want(ledger.Denied, "ann", c)
-	}
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		b.want(ledger.WrongAsset, issuer, ledger.Open{Account: 11, Asset: "EUR", Amount: 1, From: 1})
+		b.want(ledger.OK, "ann", ledger.Open{Account: 11, Asset: "EUR"})
+		b.want(ledger.Invalid, "ann", pay(10, 11, 1))
+		b.want(ledger.WrongAsset, "ann", ref("A", pay(10, 11, 1)))
+		b.want(ledger.WrongPayee, "ann", ledger.Transfer{From: 10, To: 20, Amount: 1, Payee: "house"})
+		b.want(ledger.Invalid, issuer, ledger.Open{Account: 12, Owner: "ann "})
+		for _, c := range []ledger.Command{ledger.Limit{Account: 10, Credit: 5}, ledger.Freeze{Account: 10}, ledger.Close{Account: 11}, ledger.Reserve{Last: 9}} {
+			b.want(ledger.Denied, "ann", c)
+		}
 
-	b.want(ledger.OK, issuer, ledger.Limit{Account: 10, Credit: 50})
-	b.want(ledger.Overdraft, "ann", pay(10, 20, 151))
-	b.want(ledger.OK, "ann", pay(10, 20, 150))
-	b.want(ledger.OK, issuer, ledger.Freeze{Account: 20, Frozen: true})
-	b.want(ledger.Denied, "bob", pay(20, 10, 50))
-	b.want(ledger.Frozen, "house", ref("A", pay(30, 20, 1)))
-	b.want(ledger.OK, issuer, ledger.Freeze{Account: 20})
-	b.want(ledger.NotEmpty, issuer, ledger.Close{Account: 10})
-	b.want(ledger.OK, "bob", pay(20, 10, 50))
-	b.want(ledger.OK, issuer, ledger.Close{Account: 10})
-	b.want(ledger.NoAccount, "bob", pay(20, 10, 1))
-	b.want(ledger.Closed, issuer, ledger.Freeze{Account: 10})
-	b.want(ledger.Exists, "bob", ledger.Open{Account: 10})
+		b.want(ledger.OK, issuer, ledger.Limit{Account: 10, Credit: 50})
+		b.want(ledger.Overdraft, "ann", pay(10, 20, 151))
+		b.want(ledger.OK, "ann", pay(10, 20, 150))
+		b.want(ledger.OK, issuer, ledger.Freeze{Account: 20, Frozen: true})
+		b.want(ledger.Denied, "bob", pay(20, 10, 50))
+		b.want(ledger.Frozen, "house", ref("A", pay(30, 20, 1)))
+		b.want(ledger.OK, issuer, ledger.Freeze{Account: 20})
+		b.want(ledger.NotEmpty, issuer, ledger.Close{Account: 10})
+		b.want(ledger.OK, "bob", pay(20, 10, 50))
+		b.want(ledger.OK, issuer, ledger.Close{Account: 10})
+		b.want(ledger.NoAccount, "bob", pay(20, 10, 1))
+		b.want(ledger.Closed, issuer, ledger.Freeze{Account: 10})
+		b.want(ledger.Exists, "bob", ledger.Open{Account: 10})
 
-	b.want(ledger.OK, issuer, ledger.Reserve{First: 100, Last: 199, Owner: "ann"})
-	b.want(ledger.Exists, issuer, ledger.Reserve{First: 0, Last: 100})
-	b.want(ledger.Denied, "bob", ledger.Open{Account: 199})
-	b.want(ledger.Reserved, "bob", ledger.Open{Account: 100, Asset: "EUR"})
-	b.want(ledger.OK, "bob", ledger.Open{Account: 200})
-	b.want(ledger.OK, "ann", ledger.Open{Account: 100})
-	b.want(ledger.OK, issuer, ledger.Reserve{First: 100, Last: 199, Release: true})
-	b.want(ledger.OK, "bob", ledger.Open{Account: 199})
+		b.want(ledger.OK, issuer, ledger.Reserve{First: 100, Last: 199, Owner: "ann"})
+		b.want(ledger.Exists, issuer, ledger.Reserve{First: 0, Last: 100})
+		b.want(ledger.Denied, "bob", ledger.Open{Account: 199})
+		b.want(ledger.Reserved, "bob", ledger.Open{Account: 100, Asset: "EUR"})
+		b.want(ledger.OK, "bob", ledger.Open{Account: 200})
+		b.want(ledger.OK, "ann", ledger.Open{Account: 100})
+		b.want(ledger.OK, issuer, ledger.Reserve{First: 100, Last: 199, Release: true})
+		b.want(ledger.OK, "bob", ledger.Open{Account: 199})
+	})
 }
 
 func TestAHoldIsPostedVoidedOrExpires(t *testing.T) {
-	b := newBank(t, nil)
-	hold := func(text string, amount int64) ledger.HoldID {
-		b.want(ledger.OK, "ann", ref(text, ledger.Hold{From: 10, To: 20, Amount: amount, Timeout: time.Minute}))
-		return ledger.HoldID{Reference: text, Placer: "ann"}
-	}
-	posted, voided, expired := hold("P", 50), hold("V", 30), hold("E", 15)
-	b.want(ledger.Overdraft, "ann", pay(10, 30, 6))
-	b.want(ledger.Denied, "bob", ledger.Post{Hold: posted, Amount: 50})
-	b.want(ledger.OverLimit, "ann", ledger.Post{Hold: posted, Amount: 51})
-	b.want(ledger.OK, "ann", ledger.Post{Hold: ledger.HoldID{Reference: "P"}, Amount: 40})
-	b.want(ledger.NoHold, "ann", ledger.Post{Hold: posted, Amount: 10})
-	b.want(ledger.Denied, "house", ledger.Void{Hold: voided})
-	b.want(ledger.OK, "bob", ledger.Void{Hold: voided})
-	b.pass(time.Minute - time.Millisecond)
-	b.has(10, 60, 15)
-	b.pass(time.Millisecond)
-	if len(b.step.Lines) != 1 {
-		t.Errorf("the expiry's lines: %v", b.step.Lines)
-	}
-	b.want(ledger.NoHold, "ann", ledger.Post{Hold: expired, Amount: 15})
-	b.has(10, 60, 0)
-	b.has(20, 140, 0)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		hold := func(text string, amount int64) ledger.HoldID {
+			b.want(ledger.OK, "ann", ref(text, ledger.Hold{From: 10, To: 20, Amount: amount, Timeout: time.Minute}))
+			return ledger.HoldID{Reference: text, Placer: "ann"}
+		}
+		posted, voided, expired := hold("P", 50), hold("V", 30), hold("E", 15)
+		b.want(ledger.Overdraft, "ann", pay(10, 30, 6))
+		b.want(ledger.Denied, "bob", ledger.Post{Hold: posted, Amount: 50})
+		b.want(ledger.OverLimit, "ann", ledger.Post{Hold: posted, Amount: 51})
+		b.want(ledger.OK, "ann", ledger.Post{Hold: ledger.HoldID{Reference: "P"}, Amount: 40})
+		b.want(ledger.NoHold, "ann", ledger.Post{Hold: posted, Amount: 10})
+		b.want(ledger.Denied, "house", ledger.Void{Hold: voided})
+		b.want(ledger.OK, "bob", ledger.Void{Hold: voided})
+		b.pass(time.Minute - time.Millisecond)
+		b.has(10, 60, 15)
+		b.pass(time.Millisecond)
+		if len(b.step.Lines) != 1 {
+			t.Errorf("the expiry's lines: %v", b.step.Lines)
+		}
+		b.want(ledger.NoHold, "ann", ledger.Post{Hold: expired, Amount: 15})
+		b.has(10, 60, 0)
+		b.has(20, 140, 0)
+	})
 }
 
 func TestMandatesAndReturns(t *testing.T) {
-	b := newBank(t, nil)
-	b.want(ledger.Denied, "house", ledger.Mandate{Account: 10, Name: "house", Limit: 30})
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 30})
-	b.want(ledger.OK, "house", ref("own", pay(10, 30, 20)))
-	b.want(ledger.OK, "house", ref("third", pay(10, 20, 7)))
-	b.want(ledger.OverLimit, "house", ref("more", pay(10, 30, 4)))
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house"})
-	b.want(ledger.Denied, "house", pay(10, 30, 1))
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		b.want(ledger.Denied, "house", ledger.Mandate{Account: 10, Name: "house", Limit: 30})
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 30})
+		b.want(ledger.OK, "house", ref("own", pay(10, 30, 20)))
+		b.want(ledger.OK, "house", ref("third", pay(10, 20, 7)))
+		b.want(ledger.OverLimit, "house", ref("more", pay(10, 30, 4)))
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house"})
+		b.want(ledger.Denied, "house", pay(10, 30, 1))
 
-	back := func(text string, to uint64, paid, amount int64) ledger.Return {
-		return ledger.Return{Payment: ledger.Payment{Submitter: "house", Reference: ledger.Reference{Text: text, Date: today}, From: 10, To: to, Amount: paid}, Amount: amount}
-	}
-	b.want(ledger.Denied, "ann", back("third", 20, 7, 7))
-	b.want(ledger.OK, "bob", back("third", 20, 7, 7))
-	b.want(ledger.NoPayment, "ann", back("own", 30, 90, 90))
-	b.want(ledger.OK, "ann", back("own", 30, 20, 15))
-	b = b.restored()
-	b.want(ledger.OverLimit, "house", back("own", 30, 20, 6))
-	b.want(ledger.OK, "house", back("own", 30, 20, 5))
-	b.has(10, 100, 0)
-	b.pass(ledger.Remembered)
-	b.want(ledger.NoPayment, "ann", back("own", 30, 20, 1))
+		back := func(text string, to uint64, paid, amount int64) ledger.Return {
+			return ledger.Return{Payment: ledger.Payment{Submitter: "house", Reference: ledger.Reference{Text: text, Date: today}, From: 10, To: to, Amount: paid}, Amount: amount}
+		}
+		b.want(ledger.Denied, "ann", back("third", 20, 7, 7))
+		b.want(ledger.OK, "bob", back("third", 20, 7, 7))
+		b.want(ledger.NoPayment, "ann", back("own", 30, 90, 90))
+		b.want(ledger.OK, "ann", back("own", 30, 20, 15))
+		b = b.restored()
+		b.want(ledger.OverLimit, "house", back("own", 30, 20, 6))
+		b.want(ledger.OK, "house", back("own", 30, 20, 5))
+		b.has(10, 100, 0)
+		b.pass(ledger.Remembered)
+		b.want(ledger.NoPayment, "ann", back("own", 30, 20, 1))
+	})
 }
 
 func TestLegsAreJudgedNetAndBookedWhole(t *testing.T) {
-	b := newBank(t, nil)
-	cycle := ledger.Legs{pay(30, 10, 5000), pay(10, 20, 5000), pay(20, 30, 4950)}
-	if leg := b.want(ledger.Denied, "house", cycle).Leg; leg != 2 {
-		t.Errorf("leg %d is blamed", leg)
-	}
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 1})
-	b.want(ledger.OK, "bob", ledger.Mandate{Account: 20, Name: "house", Limit: 1})
-	b.want(ledger.OverLimit, "house", append(slices.Clone(cycle), pay(10, 20, 2)))
-	b.want(ledger.Overdraft, "house", append(slices.Clone(cycle), pay(30, 20, 51)))
-	b.want(ledger.Overflow, "house", append(slices.Clone(cycle), pay(30, 20, math.MaxInt64)))
-	b.want(ledger.OK, "house", cycle)
-	b.has(20, 150, 0)
-	b.has(30, 50, 0)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		cycle := ledger.Legs{pay(30, 10, 5000), pay(10, 20, 5000), pay(20, 30, 4950)}
+		if leg := b.want(ledger.Denied, "house", cycle).Leg; leg != 2 {
+			t.Errorf("leg %d is blamed", leg)
+		}
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 1})
+		b.want(ledger.OK, "bob", ledger.Mandate{Account: 20, Name: "house", Limit: 1})
+		b.want(ledger.OverLimit, "house", append(slices.Clone(cycle), pay(10, 20, 2)))
+		b.want(ledger.Overdraft, "house", append(slices.Clone(cycle), pay(30, 20, 51)))
+		b.want(ledger.Overflow, "house", append(slices.Clone(cycle), pay(30, 20, math.MaxInt64)))
+		b.want(ledger.OK, "house", cycle)
+		b.has(20, 150, 0)
+		b.has(30, 50, 0)
 
-	b.want(ledger.OK, issuer, ledger.Open{Account: 1000, Count: 2 * ledger.MaxLegs, Amount: 1, From: 1})
-	var most ledger.Legs
-	for i := range uint64(ledger.MaxLegs) {
-		most = append(most, pay(1000+2*i, 1001+2*i, 1))
-	}
-	b.want(ledger.Invalid, issuer, append(slices.Clone(most), pay(1, 10, 1)))
-	b.want(ledger.OK, issuer, most)
-	if n := len(b.step.Lines); n != 2*ledger.MaxLegs || n > machine.MaxLines {
-		t.Errorf("%d lines", n)
-	}
+		b.want(ledger.OK, issuer, ledger.Open{Account: 1000, Count: 2 * ledger.MaxLegs, Amount: 1, From: 1})
+		var most ledger.Legs
+		for i := range uint64(ledger.MaxLegs) {
+			most = append(most, pay(1000+2*i, 1001+2*i, 1))
+		}
+		b.want(ledger.Invalid, issuer, append(slices.Clone(most), pay(1, 10, 1)))
+		b.want(ledger.OK, issuer, most)
+		if n := len(b.step.Lines); n != 2*ledger.MaxLegs || n > machine.MaxLines {
+			t.Errorf("%d lines", n)
+		}
+	})
 }
 
 func TestEachNameIsBounded(t *testing.T) {
@@ -417,19 +440,21 @@ func TestAnOverflowTellsAnIssuerNothingOfAnOrdinaryBalance(t *testing.T) {
 }
 
 func TestOnlyAMandatesHolderLearnsWhatItCovers(t *testing.T) {
-	b := newBank(t, nil)
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 60})
-	b.want(ledger.OK, "bob", ledger.Mandate{Account: 20, Name: "house", Limit: 600})
-	for _, c := range []struct {
-		name    string
-		account uint64
-		amount  int64
-		want    bool
-	}{{"house", 10, 60, true}, {"house", 10, 61, false}, {"house", 20, 100, true}, {"house", 20, 101, false}, {"bob", 10, 1, false}, {"house", 10, math.MinInt64, false}, {"house", 11, 1, false}} {
-		if ask[bool](b, c.name, ledger.CoverQuery(c.account, c.amount)) != c.want {
-			t.Errorf("not %+v", c)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 10, Name: "house", Limit: 60})
+		b.want(ledger.OK, "bob", ledger.Mandate{Account: 20, Name: "house", Limit: 600})
+		for _, c := range []struct {
+			name    string
+			account uint64
+			amount  int64
+			want    bool
+		}{{"house", 10, 60, true}, {"house", 10, 61, false}, {"house", 20, 100, true}, {"house", 20, 101, false}, {"bob", 10, 1, false}, {"house", 10, math.MinInt64, false}, {"house", 11, 1, false}} {
+			if ask[bool](b, c.name, ledger.CoverQuery(c.account, c.amount)) != c.want {
+				t.Errorf("not %+v", c)
+			}
 		}
-	}
+	})
 }
 
 func TestAHoldKeepsItsReferenceWhileItLasts(t *testing.T) {
@@ -456,20 +481,22 @@ func TestAHoldKeepsItsReferenceWhileItLasts(t *testing.T) {
 }
 
 func TestAReferenceDatedAheadDoesNotBlockItsName(t *testing.T) {
-	b := newBank(t, map[string]uint64{"references": 256})
-	early := dated("early", today.Add(20*time.Hour), ledger.Note(""))
-	b.want(ledger.OK, "ann", early)
-	for i := range 1000 {
-		b.pass(time.Millisecond)
-		b.want(ledger.OK, "ann", dated(fmt.Sprint(i), time.UnixMilli(b.step.Time), ledger.Note("")))
-	}
-	b.want(ledger.Duplicate, "ann", early)
-	b.pass(21 * time.Hour)
-	for i := range 1000 {
-		b.pass(time.Millisecond)
-		b.want(ledger.OK, "ann", dated(fmt.Sprint("next ", i), time.UnixMilli(b.step.Time), ledger.Note("")))
-	}
-	b.want(ledger.TooOld, "ann", early)
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, map[string]uint64{"references": 256})
+		early := dated("early", today.Add(20*time.Hour), ledger.Note(""))
+		b.want(ledger.OK, "ann", early)
+		for i := range 1000 {
+			b.pass(time.Millisecond)
+			b.want(ledger.OK, "ann", dated(fmt.Sprint(i), time.UnixMilli(b.step.Time), ledger.Note("")))
+		}
+		b.want(ledger.Duplicate, "ann", early)
+		b.pass(21 * time.Hour)
+		for i := range 1000 {
+			b.pass(time.Millisecond)
+			b.want(ledger.OK, "ann", dated(fmt.Sprint("next ", i), time.UnixMilli(b.step.Time), ledger.Note("")))
+		}
+		b.want(ledger.TooOld, "ann", early)
+	})
 }
 
 func TestAHoldOfVersion2IsPostedWhateverItsSize(t *testing.T) {
@@ -485,14 +512,16 @@ func TestAHoldOfVersion2IsPostedWhateverItsSize(t *testing.T) {
 }
 
 func TestAnAccountThatCannotBeDebitedCoversNothing(t *testing.T) {
-	b := newBank(t, nil)
-	b.want(ledger.OK, "ann", ledger.Open{Account: 11})
-	b.want(ledger.OK, issuer, ledger.Limit{Account: 11, Credit: 50})
-	b.want(ledger.OK, "ann", ledger.Mandate{Account: 11, Name: "house", Limit: 60})
-	for _, c := range []ledger.Command{ledger.Freeze{Account: 11, Frozen: true}, ledger.Freeze{Account: 11}, ledger.Close{Account: 11}} {
-		b.want(ledger.OK, issuer, c)
-		if got := ask[bool](b, "house", ledger.CoverQuery(11, 50)); got != (c == ledger.Freeze{Account: 11}) {
-			t.Errorf("%t after %s", got, ledger.Describe(c))
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, nil)
+		b.want(ledger.OK, "ann", ledger.Open{Account: 11})
+		b.want(ledger.OK, issuer, ledger.Limit{Account: 11, Credit: 50})
+		b.want(ledger.OK, "ann", ledger.Mandate{Account: 11, Name: "house", Limit: 60})
+		for _, c := range []ledger.Command{ledger.Freeze{Account: 11, Frozen: true}, ledger.Freeze{Account: 11}, ledger.Close{Account: 11}} {
+			b.want(ledger.OK, issuer, c)
+			if got := ask[bool](b, "house", ledger.CoverQuery(11, 50)); got != (c == ledger.Freeze{Account: 11}) {
+				t.Errorf("%t after %s", got, ledger.Describe(c))
+			}
 		}
-	}
+	})
 }

@@ -87,27 +87,28 @@ func TestAForgottenReferenceIsNotBookedUnderAnotherDate(t *testing.T) {
 }
 
 func TestAReferenceIsBookedOnceHoweverManyAreForgotten(t *testing.T) {
-	t.Parallel()
-	b := newBank(t, map[string]uint64{"references": 64, "undated": 512, "dated": 2048})
-	note := func(i int) ledger.Command {
-		b.pass(time.Millisecond)
-		return dated(fmt.Sprint("R", i), time.UnixMilli(b.step.Time), ledger.Note(""))
-	}
-	for i := range 1024 {
-		b.want(ledger.OK, "bob", note(i))
-	}
-	b.pass(ledger.Remembered + time.Hour)
-	b = b.restored()
-	for i := range 1024 {
-		b.want(ledger.TooOld, "bob", note(i))
-	}
-	b.want(ledger.Full, "bob", note(1024))
-	b.want(ledger.OK, "ann", note(0))
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b := newBank(t, map[string]uint64{"references": 64, "undated": 512, "dated": 2048})
+		note := func(i int) ledger.Command {
+			b.pass(time.Millisecond)
+			return dated(fmt.Sprint("R", i), time.UnixMilli(b.step.Time), ledger.Note(""))
+		}
+		for i := range 1024 {
+			b.want(ledger.OK, "bob", note(i))
+		}
+		b.pass(ledger.Remembered + time.Hour)
+		b = b.restored()
+		for i := range 1024 {
+			b.want(ledger.TooOld, "bob", note(i))
+		}
+		b.want(ledger.Full, "bob", note(1024))
+		b.want(ledger.OK, "ann", note(0))
 
-	b = newBank(t, map[string]uint64{"references": 64, "dated": 0})
-	for i := range 200 {
-		b.want(ledger.OK, "bob", note(i))
-	}
+		b = newBank(t, map[string]uint64{"references": 64, "dated": 0})
+		for i := range 200 {
+			b.want(ledger.OK, "bob", note(i))
+		}
+	})
 }
 
 func TestABatchKeepsEachFileUnderWhichItHasBookedLines(t *testing.T) {

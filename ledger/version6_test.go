@@ -160,3 +160,21 @@ func TestTheBytesOfVersion6AreAsDocumented(t *testing.T) {
 		t.Errorf("the queries are %s", got)
 	}
 }
+
+func TestAnAccountIsOpenedOnlyForAnOwnerThatIsKnownOrToBeInvited(t *testing.T) {
+	t.Parallel()
+	b := newBankOf(t, 5, nil)
+	b.step.Unknown = func(owner string) bool { return owner != "ann" }
+	b.want(ledger.OK, issuer, ledger.Open{Account: 40, Owner: "anne"})
+	b.upgrade()
+	typo := ledger.Open{Account: 41, Owner: "anne", Amount: 5, From: 1}
+	b.want(ledger.Invalid, issuer, typo)
+	b.want(ledger.UnknownOwner, issuer, ref("O", typo))
+	b.want(ledger.Denied, "bob", ref("O", typo))
+	b.want(ledger.OK, issuer, ledger.Open{Account: 42, Owner: "ann"})
+	b.want(ledger.OK, "bob", ledger.Open{Account: 43, Owner: "bob"})
+	meant := typo
+	meant.ToBeInvited = true
+	b.want(ledger.OK, issuer, ref("O", meant))
+	b.want(ledger.Duplicate, issuer, ref("O", typo))
+}

@@ -48,6 +48,8 @@ type Step struct {
 	AttachmentSize int
 	// Leaf is the entry's leaf hash in the log, which covers its id, submitter, command and attachment.
 	Leaf verify.Hash
+	// Unknown, unless it is nil, says that the log lists every credential and invitation, and has none of this owner's.
+	Unknown func(owner string) bool
 	// Lines starts empty. The machine appends one for each account that it changes, in any order, up to MaxLines.
 	// They are stored beside the result, and each can be proved without showing the others.
 	Lines []Line

@@ -115,7 +115,7 @@ func TestEveryCommandWorksOverPlainJSON(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	post := ledgerPoster(t, c)
 	c.MustRun("open", "1", "--issuing", "--asset", "EUR", "--decimals", "0")
-	c.MustRun("open", "2", "--count", "2", "--owner", "poster", "--asset", "EUR", "--amount", "100", "--from", "1")
+	c.MustRun("open", "2", "--count", "2", "--owner", "poster", "--to-be-invited", "--asset", "EUR", "--amount", "100", "--from", "1")
 	const pay = `{ID, "transfer": {"from": 2, "to": 3, "amount": 10, "payee": "poster"}, "reference": {"text": "P", "date": "2025-01-01"}}`
 	for _, call := range [][3]string{
 		{"Execute", pay, `"ok"`},
@@ -131,6 +131,15 @@ func TestEveryCommandWorksOverPlainJSON(t *testing.T) {
 		{"Execute", `{ID, "post": {"hold_reference": "H", "amount": 20}}`, `"ok"`},
 		{"Execute", `{ID, "mandate": {"account": 2, "name": "admin", "limit": 7}}`, `"ok"`},
 		{"GetMandate", `{"account": 2, "name": "admin"}`, `"left":"7"`},
+		{"Transfer", `{ID, "from": 3, "to": 2, "amount": 1, "asset": "USD"}`, `"wrong_asset"`},
+		{"Execute", `{ID, "transfer": {"from": 3, "to": 1, "amount": 1}, "after": 5}`, "invalid_argument"},
+		{"Execute", `{ID, "transfer": {"from": 3, "to": 1, "amount": 1}, "reference": {"text": "R"}, "after": 5}`, `"displaced"`},
+		{"Execute", `{ID, "define": {"asset": "USD"}}`, "missingornull"},
+		{"Execute", `{ID, "define": {"asset": "USD", "decimals": 258}}`, "atmost18"},
+		{"GetAsset", `{"account": 1}`, `"asset":"EUR","decimals":0,"used":true`},
+		{"GetAsset", `{"asset": "USD"}`, `"found":true,"asset":"USD","used":false}`},
+		{"GetAsset", `{"asset": "usd"}`, "capitalletters"},
+		{"GetAsset", `{}`, "invalid_argument"},
 		{"Execute", `{ID, "freeze": {"account": 2}}`, `"denied"`},
 		{"GetHistory", `{"account": 2, "limit": 2}`, `"change":"-20","balance":"70"`},
 	} {
@@ -199,6 +208,7 @@ func TestAReadAtTheVoterThatGaveTheReceiptSeesTheCommand(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	post := ledgerPoster(t, c)
+	c.MustRun("credentials", "publish", "--dir", c.Dir)
 	c.MustRun("open", "1", "--issuing", "--owner", "poster")
 	c.MustRun("open", "2", "--owner", "poster")
 	for paid := 1; paid <= 20; paid++ {

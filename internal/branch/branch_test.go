@@ -35,6 +35,7 @@ type bank struct {
 func openBank(t *testing.T, c *testcluster.Cluster) bank {
 	c.AddUser("alice", pki.Client)
 	c.AddUser("bob", pki.Client)
+	c.Run("credentials", "publish", "--dir", c.Dir) // It fails under rules 1, which need no owner to be known.
 	b := bank{c, t, c.Client("admin", c.Voters...), c.Client("alice", c.Voters...), c.Client("bob", c.Voters...), c.AddBranch("branch", c.UserDir("alice")), nil}
 	b.teller = c.ReaderAt("alice", b.branch)
 	b.book(b.admin, ledger.Open{Account: 1, Issuing: true}, "")
@@ -390,7 +391,7 @@ func TestAnEnrolledOwnerReadsFromItsBranchWhileThatIsCutOff(t *testing.T) {
 	b := startBank(t, testcluster.Options{})
 	b.MustRun("credentials", "delegate", "--dir", b.Dir)
 	carol := b.JoinUser("carol", pki.Client)
-	b.book(b.admin, ledger.Open{Account: 5, Owner: "carol", Amount: 77, From: 1}, "")
+	b.book(b.admin, ledger.Open{Account: 5, Owner: "carol", ToBeInvited: true, Amount: 77, From: 1}, "")
 	office := b.AddBranch("office", carol)
 	office.Start()
 	b.Await(func() error {

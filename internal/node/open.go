@@ -43,7 +43,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}
 	if n.replica, err = replica.Open(ctx, replica.Config{
 		Genesis: n.Genesis, Store: n.store, Retention: n.keeper, FS: n.FS, Dir: s.Data, Machine: n.Machine,
-		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2), KeepRuns: n.runs.Keep,
+		Name: n.name, MarkDir: s.MarkDir, Voter: n.isVoter(), SnapshotEvery: int64(s.Retain / 2), KeepRuns: n.runs.Keep, FirstOwners: s.FirstOwners,
 		Log: func(kind verify.Kind, command []byte) error { return n.feed.Log(kind, command) },
 		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
 			return n.transport.Dial(ctx, address, transport.Snapshot)

@@ -43,7 +43,8 @@ type Applier struct {
 
 	byOwner    bool // the machine sees owners, not credentials
 	submitters submitters
-	vouched    vouched // by the last entry that a voter wrote, so no checkpoint need hold it
+	unknown    func(owner string) bool // made once, since each command's step has it
+	vouched    vouched                 // by the last entry that a voter wrote, so no checkpoint need hold it
 
 	facts  *Facts
 	time   int64
@@ -56,6 +57,7 @@ type Applier struct {
 // NewApplier takes a machine in its first state.
 func NewApplier(m machine.Machine) *Applier {
 	a := &Applier{machine: m, runs: runsOf(m), Watch: func(string, int64) func() { return func() {} }}
+	a.unknown = func(owner string) bool { return a.facts.Listing() && !a.facts.hasOwner(owner) }
 	a.versioned, _ = m.(machine.Versioned)
 	if a.versioned != nil {
 		a.timed, _ = m.(machine.Timed)
@@ -176,7 +178,7 @@ func (a *Applier) execute(e *verify.Entry) (result []byte) {
 		if a.step.AttachmentSize = len(e.Attachment); e.Withheld != nil {
 			a.step.AttachmentSize = int(e.Withheld.Size)
 		}
-		a.step.IDTime = e.ID.Time()
+		a.step.IDTime, a.step.Unknown = e.ID.Time(), a.unknown
 		result = a.versioned.Execute(&a.step, submitter, e.Command)
 	} else {
 		result = a.machine.Apply(a.step.Index, submitter, e.Command)

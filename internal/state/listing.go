@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"tally/machine"
@@ -16,6 +17,37 @@ func (f *Facts) Listing() bool {
 // BeginListing is the change after which Listing holds.
 func BeginListing() verify.Change {
 	return verify.Change{Type: verify.FactListing, Value: verify.Number(1)}
+}
+
+// maxFirstOwners keeps a cluster's first entry within the size of a command. Any others are known once they are listed.
+const maxFirstOwners = 2048
+
+// FirstOwners are the changes that make the owners of a new cluster's first credentials known.
+func FirstOwners(owners []string) (changes []verify.Change) {
+	for _, owner := range owners {
+		if len(owner) <= MaxKey && len(changes) < maxFirstOwners {
+			changes = append(changes, verify.Change{Type: verify.FactOwner, Key: owner, Value: verify.Number(1)})
+		}
+	}
+	return changes
+}
+
+// hasOwner reports whether a credential of an owner's has been issued or invited. One that was revoked still keeps its name from others.
+func (f *Facts) hasOwner(owner string) bool {
+	if f.Get(verify.FactOwner, owner).Index != 0 {
+		return true
+	}
+	for _, first := range []string{owner, owner + "+"} {
+		at, _ := slices.BinarySearchFunc(f.All(), verify.Fact{Type: verify.FactHolder, Key: first}, verify.Fact.Compare)
+		for _, row := range f.All()[at:] {
+			if row.Type != verify.FactHolder || verify.Owner(row.Key) != owner {
+				break
+			} else if len(row.Value) > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // submitters remembers which names have a key, so that a command costs no reading of a row.

@@ -1,5 +1,7 @@
 # answers-2: a resend was refused, and the first try was booked afterwards
 
+**Ended in version 6 of the ledger,** where [a retry names its refusal](../a-retry-names-its-refusal.md). `TestARefusalEndsAnEarlierTryFromAHostWhoseClockIsAhead` passes. The notes below are of version 5.
+
 - **Found by** a model tester. A transfer ended as unknown. Under a new id it was refused, and its reference was "not booked". Then the paused voter that held the first try woke and booked it.
 - **Cause.** The ledger kept nothing of a refusal, so only an id settled a try. `Book` had no way to send an id again.
 - **Fix.** Version 5 keeps each refusal under a reference (`ledger/refusals.go`), and a try with an older id is `displaced`. Older means than the refused id or the log's time of the refusal, whichever is later.

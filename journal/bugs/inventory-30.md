@@ -1,5 +1,8 @@
 # inventory-30: a forgotten reference was booked again with a later date, or none
 
+**Ended in version 6 of the ledger.** Every unknown reference of an owner with lost texts is `too_old`, until `tally upgrade finish` has logged those texts as spent (`ledger/lost_texts.go`, `TestAReferenceThatAnEarlierVersionForgotIsNotBookedAgain`).
+With `dated` at 0 nobody is marked, and the date is part of the reference: bounded memory cannot tell every old text from a new one. The notes below are of version 5.
+
 - **Found by** a model tester.
 - **How it showed.** With `references=128`, two bills were each paid twice.
 - **Cause.** Only the owner's newest forgotten date stood in for its forgotten references.

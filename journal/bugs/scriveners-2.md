@@ -1,5 +1,7 @@
 # scriveners-2: a try was `denied`, and an earlier try of its reference was booked afterwards
 
+**Ended in version 6 of the ledger,** where [a retry names its refusal](../a-retry-names-its-refusal.md). `TestADisplacedTryEndsAnEarlierTryFromAnotherHost` and `TestARevokedKeysIDThatIsDatedAheadHoldsUpNoRetry` pass. The notes below are of version 5.
+
 - **Found by** a model tester. A try ended as unknown. The second was in flight while the name's old key was revoked, and was `denied`. Then the first arrived, and was booked.
 - **Cause.** The fixes of [answers-2](answers-2.md) and [revoked-1](revoked-1.md) did not meet: that denial never reached the ledger, which kept refusals only where it judged a reference.
   So it also kept none for an `invalid` command or line, or for an earlier release's file line.

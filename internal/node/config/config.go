@@ -77,6 +77,9 @@ type Node struct {
 	Archive string   `json:"archive,omitempty"`  // a folder, or s3://bucket/prefix
 	Notary  string   `json:"notary,omitempty"`   // host:port of a voter's notary, until an operator appoints another
 
+	// FirstOwners, in the settings of a new cluster's first voters, are the clients that tally init made.
+	FirstOwners []string `json:"first_owners,omitempty"`
+
 	Probes    string   `json:"probes,omitempty"`    // host:port to bind for probes of health that have no certificate
 	StopDelay Duration `json:"stop_delay,omitzero"` // for which a node that is told to stop is not ready, and still serves
 	file      string   // that these were read from, if any

@@ -12,7 +12,7 @@ import (
 
 func TestAccountsPostingsAndCounterpartiesArePrinted(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"ann"}})
 	admin := c.Client("admin")
 	logtest.Must(admin.Book(c.Context(), ledger.Open{Account: 1, Issuing: true, Asset: "EUR"}, ""))
 	paid := logtest.Must(admin.Book(c.Context(), ledger.Open{Account: 2, Count: 2, Owner: "ann", Asset: "EUR", Amount: 5, From: 1}, "")).Index

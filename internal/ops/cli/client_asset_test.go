@@ -96,3 +96,16 @@ func TestARefusalSaysHowToTryItsReferenceAgain(t *testing.T) {
 	s.says(0, "duplicate", pay)
 	s.hasBalance("2", "5")
 }
+
+func TestNoAccountIsOpenedForAMistypedOwner(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"alice", "bank+payroll"}})
+	s.says(4, "--to-be-invited", "open 2 --owner alise --amount 100 --from 1")
+	s.says(4, "unknown_owner", "open 2 --owner ban --asset EUR")
+	s.says(4, "not open", "balance 2")
+	s.says(0, "", "open 2 --owner alice")
+	s.says(0, "", "open 3 --owner bank")
+	s.says(0, "for carol (to be invited)", "open 4 --owner carol --to-be-invited --amount 100 --from 1")
+	s.MustRun("credentials", "delegate", "--dir", s.Dir)
+	s.MustRun("credentials", "invite", "dave", "--role", "client")
+	s.says(0, "", "open 5 --owner dave")
+}

@@ -107,7 +107,7 @@ func (v entryView) refusal() error {
 	}
 	detail := ""
 	if v.mayLackOwner() {
-		detail = "; check the spelling of --owner against tally credentials holders, and invite that name first or add --to-be-invited"
+		detail = "; check how --owner is spelt. If it is right, invite that name first or add --to-be-invited; or, if its credential was issued while the log was out of reach, run tally credentials publish"
 	}
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)

@@ -60,7 +60,7 @@ func Init(dir string, plan Plan) (verify.Genesis, error) {
 	if err != nil {
 		return genesis, err
 	}
-	s := &Site{dir: dir, authority: authority, founding: true}
+	s := &Site{dir: dir, authority: authority, founding: holders}
 	defer s.Close()
 	if err := s.populate(genesis, keys, holders, len(plan.Notaries) > 0); err != nil {
 		for _, made := range []string{"nodes", "users", config.GenesisFile, pki.CAFile, pki.CertificatesFile, pki.AuthorityFile} {

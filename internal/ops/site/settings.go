@@ -10,6 +10,7 @@ import (
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/pki"
 	"tally/internal/node/config"
+	"tally/verify"
 )
 
 // maxAddresses is how many nodes of a kind new settings name. Any one that answers leads to the rest.
@@ -18,10 +19,11 @@ const maxAddresses = 8
 // writeSettings keeps settings that are already there: the holder's last credential may have been revoked.
 func (s *Site) writeSettings(h Holder, folder string) error {
 	access := config.Access{Version: config.Version, Genesis: config.GenesisFile, Credential: config.CredentialFile, CA: pki.CAFile}
-	if s.founding && h.Roles.Has(pki.Voter) {
-		access.Version = config.FounderVersion
+	node := config.Node{Access: access, Data: "data", Address: h.Address, Peers: s.peersFor(h), Notary: h.Notary}
+	if s.founding != nil && h.Roles.Has(pki.Voter) {
+		node.Version, node.FirstOwners = config.FounderVersion, ownersAmong(s.founding)
 	}
-	var settings any = config.Node{Access: access, Data: "data", Address: h.Address, Peers: s.peersFor(h), Notary: h.Notary}
+	var settings any = node
 	path := filepath.Join(folder, config.NodeFile)
 	if !h.Roles.Has(pki.Server) {
 		settings = config.Connection{Access: access, Voters: s.addresses(pki.Voter), Learners: s.addresses(pki.Learner)}
@@ -31,6 +33,16 @@ func (s *Site) writeSettings(h Holder, folder string) error {
 		return nil
 	}
 	return jsonfile.Write(path, settings, 0o644)
+}
+
+func ownersAmong(holders []Holder) (owners []string) {
+	for _, h := range holders {
+		if h.Roles.Has(pki.Client) {
+			owners = append(owners, verify.Owner(h.Name))
+		}
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
 }
 
 // peersFor lists every voter made so far, since those in the genesis may all have been replaced.

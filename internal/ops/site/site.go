@@ -32,7 +32,7 @@ import (
 type Site struct {
 	dir       string
 	authority *pki.Authority
-	founding  bool              // it is making a new cluster
+	founding  []Holder          // of the new cluster that it is making, or nil
 	informed  bool              // the log has just said whom it has revoked
 	refused   []string          // see Refused
 	lead      time.Duration     // of this host's clock over the voters', if they were asked

@@ -21,7 +21,8 @@ func TestNoReleaseStartsANewCluster(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
 		out, err := exec.CommandContext(ctx, program, "voter", "--config", voter.Dir, "--mark-dir", voter.MarkDir).CombinedOutput()
 		cancel()
-		if err == nil || !strings.Contains(string(out), `this build reads files with "version": 1`) {
+		// A release complains of a field that it lacks before it looks at the version.
+		if err == nil || !strings.Contains(string(out), `this build reads files with "version": 1`) && !strings.Contains(string(out), "node.json: line") {
 			t.Errorf("%s: %v: %s", release, err, out)
 		}
 	}

@@ -96,3 +96,22 @@ func TestARecordOfVersion6PassesEveryCheck(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSampleOfVersion6HasItsRetriesAssetsAndOwners(t *testing.T) {
+	f, met := loadFrom(t, listingsPath).facts(), map[string]bool{}
+	for i, e := range f.Log {
+		c, _ := spec.Decode(e.Command)
+		code := f.outcomes[i].Code
+		for what, is := range map[string]bool{
+			"a booked retry": c.After != 0 && code == spec.OK, "a refused retry": c.After != 0 && !slices.Contains([]spec.Code{spec.OK, spec.Duplicate}, code),
+			"a payment in its asset": c.In != "" && code == spec.OK, "a definition": c.Op == spec.OpDefine && code == spec.OK, "an unknown owner": code == spec.UnknownOwner,
+		} {
+			met[what] = met[what] || is && e.Kind == record.KindCommand
+		}
+	}
+	for what, was := range met {
+		if !was {
+			t.Errorf("the sample lacks %s", what)
+		}
+	}
+}

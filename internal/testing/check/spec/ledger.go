@@ -39,7 +39,8 @@ const (
 	batchChanged
 	displaced
 	noBatch
-	Codes // how many there are
+	Codes        // how many there were before version 6
+	UnknownOwner = Codes
 )
 
 // when gives the code if it applies. cmp.Or then picks the first check that failed.
@@ -123,7 +124,7 @@ type Ledger struct {
 // NewLedger returns an empty ledger under rules 1.
 func NewLedger(issuer string) *Ledger {
 	return &Ledger{
-		issuer: issuer, chains: map[string]past[link]{}, facts: facts{rows: map[fact]uint64{}, bounds: map[string]uint64{}},
+		issuer: issuer, chains: map[string]past[link]{}, facts: facts{holders: map[string]bool{}, rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
 		decimals: map[string]uint8{}, files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
 	}
@@ -204,7 +205,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 }
 
 // plainCodes is how encoding 1 writes the codes that the last release lacked.
-var plainCodes = map[Code]Code{wrongAsset: invalid, closed: noAccount, frozen: denied, reserved: denied, overLimit: denied}
+var plainCodes = map[Code]Code{wrongAsset: invalid, UnknownOwner: invalid, closed: noAccount, frozen: denied, reserved: denied, overLimit: denied}
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)

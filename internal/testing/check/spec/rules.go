@@ -110,6 +110,7 @@ func (l *Ledger) open(c Command) Code {
 	count, client := uint64(c.Count), l.submitter != l.issuer
 	claim := l.version == 3 && c.Plain && l.memoSize == 41 && c.Account >= 1<<63 && count == 1 && c.Name == "" && !c.Flag && c.Amount == 0 && c.From == 0
 	code := when(client && (a.Issuing || count > 1 || a.Owner != l.submitter) || claim && l.now(c.Account) == nil && l.files[l.submitter] != nil, denied)
+	code = cmp.Or(code, when(l.version >= 6 && a.Owner != l.submitter && !c.ToBeInvited && l.unknown(a.Owner), UnknownOwner))
 	for i := range count {
 		code = cmp.Or(code, when(l.now(c.Account+i) != nil, exists))
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -20,7 +21,10 @@ const (
 	factSecret
 	factTime
 	factBounds
+	factHolder  = 6
+	factListing = 10
 	factVoucher = 11
+	factOwner   = 12
 )
 
 type fact struct {
@@ -29,6 +33,7 @@ type fact struct {
 }
 
 type facts struct {
+	holders map[string]bool
 	rows    map[fact]uint64 // the index of each
 	secret  []byte          // nil before the switch
 	time    int64
@@ -75,11 +80,23 @@ func (f *facts) change(e record.Entry) (result []byte, timed bool) {
 			f.secret = value
 		case factTime:
 			f.time, timed = max(f.time, int64(number)), true
+		case factHolder:
+			f.holders[row.key] = len(value) > 0
 		case factBounds:
 			f.bounds[row.key] = number
 		}
 	}
 	return []byte{0}, timed
+}
+
+// unknown reports whether the log lists all names, and none of them is this owner's.
+func (f *facts) unknown(owner string) bool {
+	for name, listed := range f.holders {
+		if listed && strings.HasPrefix(name+"+", owner+"+") {
+			return false
+		}
+	}
+	return f.rows[fact{kind: factListing}] != 0 && f.rows[fact{factOwner, owner}] == 0
 }
 
 func (f *facts) stamp(e record.Entry, lines []record.Line) *record.Stamp {

@@ -200,8 +200,15 @@ func drawControl() spec.Command {
 		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: anyOf[uint64](issuing, issuingEuros), To: anyAccount(), Amount: 20}},
 		spec.Command{Op: spec.OpTransfer, Plain: oneIn(2), Leg: spec.Leg{From: vault, To: issuing, Amount: math.MaxInt64 / 3}},
 		spec.Command{Op: spec.OpDefine, Asset: anyOf("", anyAsset()), Decimals: anyOf[uint8](2, 2, 0, 19)},
+		drawOpenForAnother(),
 		spec.Command{Op: spec.OpNote, Name: "a note"},
 	)
+}
+
+func drawOpenForAnother() spec.Command {
+	c := spec.Command{Op: spec.OpOpen, Plain: oneIn(3), Account: laterAccount(), Count: 1, Name: anyOf("alice", "alise", "al")}
+	c.ToBeInvited = !c.Plain && oneIn(3)
+	return c
 }
 
 // anyBooked gives a referenced command of any age, with its user of today. It needs mu.
