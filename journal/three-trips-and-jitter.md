@@ -48,6 +48,7 @@ A later schedule still had two hedges: each silence of three quarters of the lon
 
 The second copies did shorten the very slowest commands where they cost nothing, as in the simulator. On a real starved host they take the processors that the first copies wait for.
 A leader that fails on such a host is also found later, after up to 60 ms.
+The factor later went back from 2 to the 1.5 that the fifth release had and tests. The simulator's tests of jitter pass with both.
 
 The factor is 1.5 again, since twice made a margin of 80 ms after two silences of 40, where the released test allows 60. The simulator's tests of starved hosts and hiccups pass with either. The table was not measured again.
 

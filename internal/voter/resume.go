@@ -115,14 +115,18 @@ func (v *Voter) Hear(c verify.Certificate, history *verify.History) {
 	}
 }
 
-// meet journals the loss that a certificate exposes, if it does and is valid.
-func (s *session) meet(c verify.Certificate) {
+// meet journals the loss that a certificate exposes, if it does and is valid. It reports false if the session may have ended before it could.
+func (s *session) meet(c verify.Certificate) (recorded bool) {
 	s.mu.Lock()
 	exposes := s.core.Exposes(c)
 	s.mu.Unlock()
-	if exposes && s.voter.cfg.Replica.Trust().History().CheckSignatures(c) == nil {
-		s.hear(c)
+	if !exposes || s.voter.cfg.Replica.Trust().History().CheckSignatures(c) != nil {
+		return true
 	}
+	s.hear(c)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.over()
 }
 
 func (s *session) hear(c verify.Certificate) {
