@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -250,9 +249,10 @@ func TestTheWorkOfCatchingUpIsNoFaltering(t *testing.T) {
 	h.machines[a].crash()
 	h.machines[a].start()
 	h.noFeed, h.withheld[a] = true, .5
-	h.every(5*ms, func() bool {
-		if m := h.machines[a]; m.running() {
-			m.step(func(consensus.Clock) {}) // PORT: this asked for a sync, as each fetched range has, by Core.Connecting, which is gone.
+	h.every(5*ms, func() bool { // It gets the log more slowly than that grows, and syncs after each block.
+		m, blocks := h.machines[a], h.machines[b].blocks
+		if next := slices.IndexFunc(blocks, func(e ending) bool { return m.running() && e.After(last(m.blocks).Tail) }); next >= 0 {
+			m.adopt(blocks[next])
 		}
 		return h.noFeed
 	})
