@@ -62,12 +62,12 @@ type openedRange struct {
 func (u *units) of(cells []string) (found unit, err error) {
 	cell := func(column string) string { return strings.TrimSpace(u.cell(cells, column)) }
 	rowType, code := strings.ToLower(cell("type")), strings.ToUpper(cell("asset"))
-	if u.Assets == nil || rowType != "" && !isType(rowType) || rowType == "" && !strings.ContainsAny(cell("from"), "0123456789") {
+	if u.Assets == nil || rowType != "" && !isType(rowType) || rowType == "" && !strings.ContainsFunc(cell("from"), isDigit) {
 		return found, nil // It is no command.
 	}
 	found.named = code != ""
 	mayAssume := u.first != nil && u.first.Code != "" && !u.several
-	switch ask := u.lookUps < maxLookUps || !found.named && !mayAssume && (u.several || u.first == nil || u.first.Defined); rowType {
+	switch ask := u.lookUps < maxLookUps || !found.named && !mayAssume && (u.several || u.first != nil && u.first.Defined && u.Decimals == nil); rowType {
 	case "open":
 		found.asset, err = u.open(code, cell)
 	case "post":

@@ -24,7 +24,9 @@ var numberForms = map[string]*regexp.Regexp{
 	",": regexp.MustCompile(`^\+?(\d*|[1-9]\d{0,2}(?:[.'’\p{Zs}]\d{2,3})*[.'’\p{Zs}]\d{3})(?:,(\d+))?$`),
 }
 
-func notDigit(r rune) bool { return r < '0' || r > '9' }
+func isDigit(r rune) bool { return r >= '0' && r <= '9' }
+
+func notDigit(r rune) bool { return !isDigit(r) }
 
 func isDigits(text string) bool { return text != "" && !strings.ContainsFunc(text, notDigit) }
 

@@ -21,7 +21,7 @@ var ErrNoReference = errors.New("has no reference")
 func checkSpelling(text string) error {
 	first, _ := utf8.DecodeRuneInString(text)
 	last, _ := utf8.DecodeLastRuneInString(text)
-	numbered := first == '#' && len(text) > 1 && !notDigit(rune(text[1])) // as in #1042, and not in #N/A
+	numbered := first == '#' && len(text) > 1 && isDigit(rune(text[1])) // as in #1042, and not in #N/A
 	if !norm.NFC.IsNormalString(text) {
 		return fmt.Errorf("its reference, %+q, has accents apart from their letters, so the same bill from another program would look new; "+
 			"unless it was ever sent so, save the file in Unicode's composed form, NFC", text)
