@@ -34,12 +34,13 @@ The first hashes were in hex. In the first trial by hand, replacing the account 
 |---|---|
 | Guess at sums, as in 8b2565ed | 42 paid wrongly without a total, and none with one |
 | A total, a last column that no row leaves out, and a last line end | None paid wrongly. Honest files were refused for their header. |
-| A total, and no second reading with the same amount (built) | None in ten seeds, with a harsher typist who also shuffles the columns |
+| A total, and no second reading with the same amount (built) | No wrong account or amount in the last 18 seeds, with a harsher typist who also shuffles the columns |
 
-The typist uses five amounts, so that totals agree by chance. It found three holes in the first draft, each a cut file with a split account in its last row.
+The typist uses five amounts, so that totals agree by chance. It found five holes in the drafts, the last two only at fresh seeds. Each was a cut file with a split cell in its last row.
 Slips in several rows can also cancel out. That is checked up to six readings; with more, some always would. Of its honest files 1.8% are refused, since they are written exactly as a careless one is.
 
-About one careless file in 300 is cut inside its last reference, and taken. Its payment is right. It equals a whole file with no last line end, which spreadsheets write.
+About one careless file in 1,500 is cut inside its last reference, and taken. Its payment is right. It equals a whole file with no last line end, which spreadsheets write.
+At one of those seeds a split memo and a cut together moved another cell into that place, with the same effect.
 
 Since a reference and a total are required, a column of remarks and an amount such as `1.2345E+03` are safe to take. Other unknown columns may be a currency, and stay refused.
 So does a reference with decomposed accents: to compose it would respell one that an earlier release has booked.
