@@ -72,7 +72,7 @@ A model that wrote none of them tried each, by reasoning alone, and looked for a
 | [masons-2](bugs/masons-2.md): no process runs between `mv` and the power cut | Prune only what two archives hold. That makes every user keep two, and both can be moved. | Stands |
 | The same | GNU `mv` keeps its source if any part of the copy fails, so the archive could hold something that cannot be copied, such as a path longer than `PATH_MAX`. That breaks every backup of it too, and `cp` with `rm` gets past it. Read-only folders stop neither root nor `chmod`. | Stands. `tally archive move` is the safe way. |
 | [wardens-1](bugs/wardens-1.md): the survivors hold the same bytes as if nobody had revoked | Let a successor admit nobody until its founder approves each key. The founder knows no more than the survivors, so the same key is approved, and every user is locked out meanwhile. | Stands for a `revoke` that failed |
-| The same, for "all three seats hold it" | A notary's copy reached the successor only when that notary chose to remind it, and never if nobody had joined it. | **Refuted** as it was meant to be built, and closed: the survivor does not vote until its notary has joined and shown the proof. A seat whose only copy is lost as well has lost data. |
+| The same, for "all three seats hold it" | A notary's copy reached the successor only at that notary's next reminder, which could come after the first commands. | **Refuted** as it was meant to be built, and closed: the survivor does not vote until its notary has joined and shown the proof. A seat whose only copy is lost as well has lost data. |
 | [K22](bugs/K22.md): the voters equal ones that never heard | Have notaries keep such a list too. They do, and hand it back within a second. That only adds to those who must forget. | Stands |
 | The same | Have voters hear from every learner before they take a command after a standstill. One dead or lying learner then stops the log, and a list that was copied to no node is still lost. | Stands. The command has exited 3. |
 | [stolen-keys-1](bugs/stolen-keys-1.md): keys that evolve are not worth it, since the thief can forge any later entry anyway | For balances that is so: voters stamp the callers' names, so a false continuation reaches any state. For evidence it is not. With such keys, an old receipt would still prove itself after a theft. Today a judge who is shown two must ask a node for a proof up to a recent certificate. | The cost argument is **narrower** than it was put. It stands for whoever can reach the cluster, or has kept one later certificate. |

@@ -6,7 +6,7 @@
 - **Fix.** `found` takes over what the fence files and its own settings know. Those lists are unproved, so they count only up to the time of founding.
   Besides, every learner, notary and user keeps the proof of the revocations that it has learned, and hands it to a successor's voters. They enforce it at once, and log it. It spares the voters that the founder has seated.
   `revoke` used to report success once its own settings had the proof, and those can be lost with the voters' region. Now it exits 3 unless every seat has it on a disk. A voter writes it out when asked, after a barrier, and a notary says how far its kept proof goes.
-  In a successor, a notary with such a proof gets no lease until it has shown that to the voters, and one that has not joined refuses its voter. So the survivor does not vote before the revocation is in force.
+  In a successor, a notary with such a proof gets no lease until it has shown that to the voters. One that has not joined refuses its voter, as it always did. So the survivor does not vote before the revocation is in force.
 - **What is left** is [a stated limit](../limits.md#the-last-four-arguments), and concerns only a command that failed. If nobody who survives has heard of the revocation, every file that is left is as it would be had there been none. To shut out every key until the founder confirms it would lock out all users, and ask the founder what it cannot know either.
   Nor can `found` refuse only when it is in doubt: a survivor that was cut off for a second holds the same bytes as one whose peers died at that moment, so it would always refuse.
 - **Test.** `TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged` and `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. The expected failure became `TestARevocationThatOneSeatLacksIsNotCalledDoneAndThenOutlivesTheOthers`. `TestARevocationIsNotDoneWhileOnlyTwoSeatsHoldIt` is in `internal/node/enrolment`.

@@ -104,6 +104,28 @@ func outdatedNotary(status *tallyv1.NodeStatus, rules uint64) string {
 	return ""
 }
 
+// awaitLeases gives notaries that have just been upgraded the moment that their roll calls take. Those need the new build on every voter and notary.
+func (o *Operator) awaitLeases(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
+	defer cancel()
+	_ = Await(ctx, func() error { // The caller names any that still waits.
+		c, _ := o.SurveyVoters(ctx)
+		if c.countVoters(func(n Node) bool { return n.Status.GetState().GetNewestRules() >= verify.SixthRules }) < verify.Seats {
+			return nil
+		}
+		var waits error
+		for _, notary := range c.Notaries {
+			status, _ := o.Status(ctx, notary.Address) // One that does not answer has no rules.
+			if status.GetNotary().GetNewestRules() < verify.SixthRules {
+				return nil
+			} else if status.GetNotary().GetAwaits() != "" {
+				waits = ErrUnreachable
+			}
+		}
+		return waits
+	})
+}
+
 // cannotServe says why a notary is not known to record votes once some rules are in force, if it is not.
 func (n Node) cannotServe(rules uint64) string {
 	if n.Status == nil {

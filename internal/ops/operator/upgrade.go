@@ -65,6 +65,7 @@ func (u Upgrade) Finished() bool {
 
 // PlanUpgrade calls the roll, and finds the nodes that could not follow the newest seat's build.
 func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
+	o.awaitLeases(ctx)
 	roll, err := o.CallRoll(ctx)
 	if err != nil {
 		return Upgrade{}, err
