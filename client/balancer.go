@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 )
 
@@ -102,7 +103,7 @@ type streamPool struct {
 }
 
 func newStreamPool(via *transport.Transport) *streamPool {
-	first := via.HTTPClient()
+	first := via.HTTPClientFor(pki.Node)
 	return &streamPool{via: via, current: first, former: first}
 }
 
@@ -120,7 +121,7 @@ func (p *streamPool) renew() {
 	if time.Since(p.renewed) > renewEvery {
 		p.former.CloseIdleConnections()
 		p.current.CloseIdleConnections()
-		p.current, p.former, p.renewed = p.via.HTTPClient(), p.current, time.Now()
+		p.current, p.former, p.renewed = p.via.HTTPClientFor(pki.Node), p.current, time.Now()
 	}
 }
 

@@ -32,7 +32,7 @@ type node struct {
 	log      tallyv1connect.LogServiceClient
 	ledger   tallyv1connect.LedgerServiceClient
 	frames   *framedrpc.Transport               // carries log and ledger
-	streams  tallyv1connect.LogServiceClient    // over HTTP/2, for its flow control; it checks no identity
+	streams  tallyv1connect.LogServiceClient    // over HTTP/2, for its flow control
 	follows  tallyv1connect.LedgerServiceClient // likewise
 	backends backends
 	last     atomic.Pointer[parsedNote]
@@ -73,7 +73,7 @@ func (r *Reader) node(at target) *node {
 		return met, nil
 	})
 	unary := connect.NewClient(made.frames)
-	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: r.streams}, "https://"+at.address,
+	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: streamsTo{at, r.streams}}, "https://"+at.address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))
 	made.log, made.ledger = tallyv1connect.NewLogServiceClient(unary), tallyv1connect.NewLedgerServiceClient(unary)
 	made.streams, made.follows = tallyv1connect.NewLogServiceClient(streams), tallyv1connect.NewLedgerServiceClient(streams)
@@ -90,14 +90,39 @@ func (r *Reader) dial(ctx context.Context, at target, protocol string) (*transpo
 	if err != nil {
 		return nil, err
 	}
-	if at.identity == "" || conn.Peer.Name == at.identity && conn.Peer.Roles.Has(pki.Node) { // A client could share a voter's name.
+	if at.admits(conn.Peer) {
 		return conn, nil
 	}
 	closing := conn.Close()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	_ = r.learnHandovers(ctx, r.node(target{address: at.address}).log)
-	return nil, errors.Join(fmt.Errorf("%q answers there, not %q", conn.Peer.Name, at.identity), closing)
+	return nil, errors.Join(at.stranger(conn.Peer), closing)
+}
+
+func (t target) admits(peer pki.Identity) bool {
+	return t.identity == "" || peer.Name == t.identity && peer.Roles.Has(pki.Node) // A client could share a voter's name.
+}
+
+func (t target) stranger(peer pki.Identity) error {
+	return fmt.Errorf("%q answers there, not %q", peer.Name, t.identity)
+}
+
+// streamsTo takes a stream only from its target, since a voter's refusal ends one.
+type streamsTo struct {
+	at   target
+	pool *streamPool
+}
+
+func (s streamsTo) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := s.pool.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if peer, _ := pki.IdentityOf(response.TLS.PeerCertificates[0]); !s.at.admits(peer) { // The handshake has read it without an error.
+		return nil, errors.Join(s.at.stranger(peer), response.Body.Close())
+	}
+	return response, nil
 }
 
 func (r *Reader) voters() []target {
@@ -151,7 +176,7 @@ func (r *Reader) otherVoters() []target {
 	return slices.DeleteFunc(slices.Clone(r.voters()), func(t target) bool { return slices.Contains(own, t) })
 }
 
-// seated reports whether the node's unary answers are the word of a voter that holds its seat, for all that the reader knows now.
+// seated reports whether the node's answers are the word of a voter that holds its seat, for all that the reader knows now.
 func (r *Reader) seated(n *node) bool {
 	seats := r.trust.History().Membership().Seats
 	return slices.ContainsFunc(seats[:], func(seat verify.Seat) bool { return seat.Identity == n.identity })

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"tally/internal/net/pki"
 )
 
 // ErrCredential marks an HTTP request whose TLS certificate the node did not accept.
@@ -19,7 +21,10 @@ const ClusterHeader = "Tally-Cluster"
 
 // HTTPClient returns an HTTP/2 client with its own connections, for https://ADDRESS/ of any node.
 // It drops a connection that stays silent for a few seconds. Call CloseIdleConnections when done.
-func (t *Transport) HTTPClient() *http.Client {
+func (t *Transport) HTTPClient() *http.Client { return t.HTTPClientFor(pki.Server) }
+
+// HTTPClientFor is HTTPClient for only the servers that have one of some roles.
+func (t *Transport) HTTPClientFor(wanted pki.Roles) *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	return &http.Client{Transport: roundTripper{via: t, Transport: &http.Transport{
@@ -30,8 +35,12 @@ func (t *Transport) HTTPClient() *http.Client {
 		DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			defer cancel()
-			secure, _, err := t.dialStaggered(ctx, address, "h2")
+			secure, l, err := t.dialStaggered(ctx, address, "h2")
 			if err != nil {
+				return nil, err
+			}
+			if err := l.peer.Require(wanted); err != nil {
+				_ = l.Close()
 				return nil, err
 			}
 			if dialed, ok := ctx.Value(dialedKey{}).(*atomic.Pointer[tls.Conn]); ok {
