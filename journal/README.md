@@ -75,6 +75,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [crowds](crowds.md) | Crowds that connect, and crowds that lack time | |
 | [what-a-crowd-costs](what-a-crowd-costs.md) | What a crowd's command costs, and what limits the peak | |
 | [member-clients](member-clients.md) | Clients for Java, Python and Node | |
+| [clients-catch-up](clients-catch-up.md) | Bringing the other clients level with Go's | |
 
 ## The feed
 

@@ -8,7 +8,7 @@ Only Go programs had a client that verifies. A new user's first Java program too
 
 | Question | Options | Chosen, and why |
 |---|---|---|
-| The wire | gRPC; JSON over HTTP; the Go client's frames | The frames. Debian's gRPC for Java cannot negotiate ALPN, and a call for each payment has neither credit nor joint proofs. The frames need only TLS and protobuf. `Follow` is served only over HTTP, so Java uses the JDK's client, and the others one HTTP/1.0 request, whose answer has no chunks. |
+| The wire | gRPC; JSON over HTTP; the Go client's frames | The frames. Debian's gRPC for Java cannot negotiate ALPN, and a call for each payment has neither credit nor joint proofs. The frames need only TLS and protobuf. `Follow` is served only over HTTP, so each makes one HTTP/1.0 request, whose answer has no chunks. |
 | One verifier or four | A shared library or a sidecar made from the Go client; a port | A port. A bank's build takes a jar more readily than native code or another process. The price is the same logic four times, which one suite holds together. The three ports have the same files under the same names. |
 | Ed25519 in Java | The JDK's, 990 to 1,150 µs a check; Bouncy Castle's, 145 to 175 µs | Bouncy Castle. Each certificate and each attestation takes two checks on the thread that reads the connection, and a busy voter sends hundreds of each a second. |
 | Choosing a voter | The Go router, with its copies and detours; one timer | One timer, of at least 100 ms, which doubles while the whole cluster is slow. It is slower to leave a frozen voter, and is a quarter of the code. |

@@ -20,7 +20,7 @@ import (
 
 func TestASuccessorTakesOnlyACursorThatItHasInherited(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
-		b := startBank(t, testcluster.Options{})
+		b := startBank(t, testcluster.Options{NoNotaries: true})
 		ancestor, survivor := b.Genesis.ID(), b.Voters[0]
 		inherited := d.must(b.reference().pay(rent("inherited")))
 		_, before := b.recordUpdates(0, func() uint64 { return inherited.Index }) // The survivor has proved these.

@@ -73,7 +73,7 @@ func TestOnlyNodesInGoodStandingAreAsked(t *testing.T) {
 			t.Error("the client has asked a revoked learner")
 		}
 		for _, role := range []pki.Roles{pki.Notary, pki.Client, pki.Viewer} {
-			other := b.AddNode("a-"+role.String(), pki.Learner)
+			l, other := b.newLiar(), b.AddNode("for-"+role.String(), pki.Learner)
 			b.reissue(other, pki.Request{Identity: pki.Identity{Name: role.String(), Roles: role}})
 			if l.isAsked(d, b.folderWith(map[string]any{"learners": []string{l.serveAs(b, other.Dir, b.Voters[0].Address)}})) {
 				t.Errorf("the client has asked a %v", role)

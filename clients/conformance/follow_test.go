@@ -78,6 +78,9 @@ func TestMovementsComeOnceAndInOrder(t *testing.T) {
 		resumed.close()
 		d.wantError("another's account", alice.follow("", alices, bobs).next(), refused, "denied")
 		d.wantError("another cluster's cursor", alice.firstFrom(strings.Repeat("1", 64)+":5"), invalid, "")
+		for _, index := range []string{"5.0", "1e1", "+5", "1_0", "５"} {
+			d.wantError("a cursor at "+index, alice.firstFrom(b.Genesis.ID().String()+":"+index), invalid, "")
+		}
 
 		for i, learner := range b.Learners { // One of them is the follower's.
 			learner.Pause()

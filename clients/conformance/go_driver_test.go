@@ -196,7 +196,10 @@ func (d *goDriver) follow(c goClient, r request) answer {
 		accounts = append(accounts, logtest.Must(strconv.ParseUint(number, 10, 64)))
 	}
 	if cluster, index, found := strings.Cut(r.Cursor, ":"); found && readIn.UnmarshalText([]byte(cluster)) == nil {
-		from = logtest.Must(strconv.ParseUint(index, 10, 64))
+		var err error
+		if from, err = strconv.ParseUint(index, 10, 64); err != nil {
+			return answer{Error: invalid, Message: err.Error()}
+		}
 	}
 	ctx, cancel := context.WithTimeout(d.t.Context(), 2*testcluster.Patience)
 	next, stop := iter.Pull2(c.ResumeMovements(ctx, accounts, from, readIn))

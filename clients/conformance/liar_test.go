@@ -93,7 +93,7 @@ func (b *bank) diverted(double func(voter *testcluster.Node) (address string)) (
 		doubles[voter.Address] = double(voter)
 	}
 	proxy := b.listen(func(conn net.Conn) { divert(conn, doubles) })
-	return b.folderWith(map[string]any{"proxy": "socks5://" + proxy})
+	return b.folderWith(map[string]any{"proxy": "socks5://" + proxy, "learners": nil})
 }
 
 // serveAs listens with the credential in a node's folder.

@@ -3,6 +3,7 @@ package conformance_test
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -333,8 +334,8 @@ func TestAVoterAloneFalsifiesNoPayment(t *testing.T) {
 				}
 				return nil
 			})
-			d.wantError("an overdraft that is called booked", alice.pay(rent("large").with(func(p *payment) { p.Amount = 2 * funds })), refused, "overdraft")
-			d.must(alice.pay(rent(map[bool]string{true: "called refused", false: "called refused again"}[confirmed])))
+			d.wantError("an overdraft that is called booked", alice.pay(rent(fmt.Sprint("large ", confirmed)).with(func(p *payment) { p.Amount = 2 * funds })), refused, "overdraft")
+			d.must(alice.pay(rent(fmt.Sprint("called refused ", confirmed))))
 		}
 	})
 }

@@ -62,6 +62,7 @@ export class Follower {
       } catch (error) {
         if (error instanceof TallyError) throw error;
         this.#problems.set(nameOf(target), error);
+        this.nodes.heldUpBy([target]);
         warnIfLie(target, error);
         if (error instanceof NodeError && error.code === PERMISSION_DENIED) {
           this.#denials.hear(target, error);
@@ -71,10 +72,8 @@ export class Follower {
           }
         }
       }
-      if (targets.every((each) => this.#problems.has(nameOf(each)))) {
-        this.nodes.allFailed(targets);
-        if ([...this.#problems.values()].every(isLie) || performance.now() - this.#moved > this.timeout) throw failureOf(this.#problems);
-      }
+      const hopeless = [...this.#problems.values()].every(isLie) || performance.now() - this.#moved > this.timeout;
+      if (hopeless && targets.every((each) => this.#problems.has(nameOf(each)))) throw failureOf(this.#problems);
       await sleep(Math.min(PAUSE + performance.now() - this.#moved, MAX_PAUSE));
     }
   }

@@ -7,7 +7,7 @@ import { Trust } from './verify/trust.js';
 import { ProofError, RetiredError } from './verify/wire.js';
 
 export const PAUSE = 100;
-const HEDGE = 250;
+const [HEDGE, HELD_UP_AFTER] = [250, 1000];
 
 /** One node's part in a read. It returns only what it has verified. */
 type Question<T> = (node: Node) => Promise<T>;
@@ -35,7 +35,7 @@ export class Denials {
 
 export class Nodes {
   readonly trust: Trust;
-  /** All nodes of a read have failed, and they may be voters that have retired. */
+  /** A read is held up by voters, which may have retired. */
   lost = false;
   readonly #known = new Map<string, Node>();
   #favourite = '';
@@ -66,7 +66,7 @@ export class Nodes {
     return all.filter((target) => all.find(({ address }) => address === target.address) === target);
   }
 
-  allFailed(targets: Target[]): void {
+  heldUpBy(targets: Target[]): void {
     this.lost ||= this.voters().some((voter) => targets.some(({ address }) => address === voter.address));
   }
 
@@ -112,16 +112,21 @@ class Race<T> {
   readonly #waiting: { target: Target; notBefore: number }[] = [];
   readonly #ended: ({ target: Target; answer: T } | { target: Target; error: unknown })[] = [];
   readonly #problems = new Map<string, unknown>();
-  readonly #failures = new Map<string, Target>();
+  readonly #entered: Target[] = [];
+  readonly #began = performance.now();
   readonly #denials = new Denials();
+  #epoch: bigint;
   #wake: (() => void) | undefined;
 
-  constructor(private readonly nodes: Nodes, private readonly question: Question<T>) {}
+  constructor(private readonly nodes: Nodes, private readonly question: Question<T>) {
+    this.#epoch = nodes.trust.membership.epoch;
+  }
 
   enter(targets: Target[]): void {
     for (const target of targets) {
       if (this.#problems.has(nameOf(target))) continue;
       this.#problems.set(nameOf(target), 'no answer');
+      this.#entered.push(target);
       this.#waiting.push({ target, notBefore: 0 });
     }
   }
@@ -129,6 +134,7 @@ class Race<T> {
   async run(deadline: number): Promise<{ target: Target; answer: T }> {
     for (let hedge = 0, running = 0; ; ) {
       this.nodes.checkUsable();
+      this.#followSeats();
       const [now, ended] = [performance.now(), this.#ended.shift()];
       const nextTurn = this.#waiting.length ? Math.max(hedge, this.#waiting[0].notBefore) : now + HEDGE;
       if (ended) {
@@ -145,6 +151,16 @@ class Race<T> {
         await new Promise<void>((resolve) => (this.#wake = resolve));
         clearTimeout(timer);
       }
+    }
+  }
+
+  /** Turns to the present voters, if it has asked any that have retired. */
+  #followSeats(): void {
+    const { trust } = this.nodes;
+    if (performance.now() - this.#began > HELD_UP_AFTER) this.nodes.heldUpBy(this.#entered);
+    if (this.#epoch !== trust.membership.epoch && this.#entered.some((target) => target.voter || trust.hasLeft(target.address))) {
+      this.#epoch = trust.membership.epoch;
+      this.enter(this.nodes.voters());
     }
   }
 
@@ -166,9 +182,7 @@ class Race<T> {
     if (code === PERMISSION_DENIED || code === OUT_OF_RANGE) {
       this.enter(this.nodes.voters()); // Only they can deny a read, and one may have what this node has pruned.
     } else if (!isLie(error)) {
-      if (target.voter || this.nodes.trust.hasLeft(target.address)) this.enter(this.nodes.voters()); // Its seat may have moved meanwhile.
       this.#waiting.push({ target, notBefore: performance.now() + PAUSE });
     }
-    if (this.#failures.set(nameOf(target), target).size === this.#problems.size) this.nodes.allFailed([...this.#failures.values()]);
   }
 }

@@ -66,6 +66,7 @@ class Follower:
                         self._moved_on()  # The time that the caller took is no node's fault.
             except (OSError, ProofError) as error:
                 self._problems[target] = error
+                self._nodes.held_up_by([target])
                 if is_lie(error):
                     log.warning("an update of %s failed verification: %s", target.address, error)
                 elif isinstance(error, NodeError) and error.code == PERMISSION_DENIED:
@@ -77,11 +78,8 @@ class Follower:
             await asyncio.sleep(min(PAUSE + monotonic() - self._moved, _MAX_PAUSE))
 
     def _check_patience(self, targets: list[Target]) -> None:
-        if not set(targets) <= self._problems.keys():
-            return
-        self._nodes.all_failed(targets)
         lies = [is_lie(error) for error in self._problems.values()]
-        if all(lies) or monotonic() - self._moved > self._timeout:
+        if set(targets) <= self._problems.keys() and (all(lies) or monotonic() - self._moved > self._timeout):
             why = "; ".join(f"{target.address}: {error!r}" for target, error in self._problems.items())
             raise UnverifiedError(f"no update verifies: {why}") if any(lies) else RetryableError(f"no node moves on: {why}")
 

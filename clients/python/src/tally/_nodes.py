@@ -17,7 +17,7 @@ T = TypeVar("T")
 Question = Callable[[Node], Awaitable[T]]  # One node's part in a read. It returns only what it has verified.
 
 PAUSE = 0.1
-_HEDGE = 0.25
+_HEDGE, _HELD_UP_AFTER = 0.25, 1
 
 
 def is_lie(error: Exception) -> bool:
@@ -40,7 +40,7 @@ class Nodes:
     def __init__(self, dialer: Dialer) -> None:
         self.dialer = dialer
         self.trust = Trust(dialer.settings.genesis)
-        self.lost = False  # All nodes of a read have failed, and they may be voters that have retired.
+        self.lost = False  # A read is held up by voters, which may have retired.
         self._known: dict[Target, Node] = {}
         self._favourite = Target("")
         self._closed = False
@@ -64,7 +64,7 @@ class Nodes:
             targets.setdefault(address, Target(address))
         return list(targets.values())
 
-    def all_failed(self, targets: Iterable[Target]) -> None:
+    def held_up_by(self, targets: Iterable[Target]) -> None:
         self.lost |= not {target.address for target in targets}.isdisjoint(voter.address for voter in self.voters())
 
     def move_on(self) -> None:
@@ -119,7 +119,7 @@ class _Race(Generic[T]):
         self._running: dict[asyncio.Future[T], Target] = {}
         self._waiting: deque[tuple[float, Target]] = deque()
         self._problems: dict[Target, str] = {}
-        self._failures: set[Target] = set()
+        self._began, self._epoch = monotonic(), nodes.trust.membership.epoch
         self._denials = Denials()
         self._lied = False
 
@@ -133,6 +133,7 @@ class _Race(Generic[T]):
         hedge = 0.0
         while (now := monotonic()) < deadline and (self._waiting or self._running):
             self._nodes.check_usable()
+            self._follow_seats(now)
             next_turn = max(hedge, self._waiting[0][0]) if self._waiting else now + _HEDGE
             if next_turn <= now:
                 _, target = self._waiting.popleft()
@@ -153,12 +154,20 @@ class _Race(Generic[T]):
         why = "; ".join(f"{target.address}: {problem}" for target, problem in self._problems.items())
         raise UnverifiedError(f"no answer verifies: {why}") if self._lied else RetryableError(f"no node could answer: {why}")
 
+    def _follow_seats(self, now: float) -> None:
+        """Turns to the present voters, if it has asked any that have retired."""
+        trust = self._nodes.trust
+        if now - self._began > _HELD_UP_AFTER:
+            self._nodes.held_up_by(self._problems)
+        if self._epoch != trust.membership.epoch and any(target.voter or trust.has_left(target.address) for target in self._problems):
+            self._epoch = trust.membership.epoch
+            self.enter(self._nodes.voters())
+
     def _failed(self, target: Target, error: Exception) -> None:
         self._problems[target] = str(error) or repr(error)
         code = error.code if isinstance(error, NodeError) else 0
         if not target.voter and (code == UNAVAILABLE or isinstance(error, ProofError)):
             self._nodes.node(target).try_another_connection()
-        self._failures.add(target)
         if code == PERMISSION_DENIED:
             self._denials.hear(target, error)
         if code in (PERMISSION_DENIED, OUT_OF_RANGE):
@@ -167,11 +176,7 @@ class _Race(Generic[T]):
             log.warning("an answer of %s failed verification: %s", target.address, error)
             self._lied = True
         else:
-            if target.voter or self._nodes.trust.has_left(target.address):
-                self.enter(self._nodes.voters())  # Its seat may have moved meanwhile.
             self._waiting.append((monotonic() + PAUSE, target))
-        if len(self._failures) == len(self._problems):
-            self._nodes.all_failed(self._failures)
 
     def abandon(self) -> None:
         for attempt in self._running:

@@ -130,6 +130,7 @@ public final class Follower implements AutoCloseable {
         follow(updates);
       } catch (IOException | ProofException e) {
         problems.put(target.address(), e.toString());
+        nodes.heldUpBy(List.of(target));
         if (Nodes.isLie(e)) {
           Tally.LOG.log(System.Logger.Level.WARNING, "an update of {0} failed verification: {1}", target.address(), e.getMessage());
           liars.add(target);
@@ -142,11 +143,7 @@ public final class Follower implements AutoCloseable {
         }
       }
       nodes.checkUsable();
-      boolean allFailed = targets.stream().allMatch(each -> problems.containsKey(each.address()));
-      if (allFailed) {
-        nodes.allFailed(targets);
-      }
-      if (liars.containsAll(targets) || allFailed && patience.passed()) {
+      if (liars.containsAll(targets) || patience.passed() && targets.stream().allMatch(each -> problems.containsKey(each.address()))) {
         throw liars.isEmpty() ? new RetryableException("no node moves on: " + problems) : new UnverifiedException("no update verifies: " + problems);
       }
       Thread.sleep(pauseMs);

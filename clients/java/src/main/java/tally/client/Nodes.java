@@ -28,6 +28,7 @@ import tally.verify.Trust;
 final class Nodes implements AutoCloseable {
   private static final Duration HEDGE = Duration.ofMillis(250);
   private static final Duration PAUSE = Duration.ofMillis(100);
+  private static final Duration HELD_UP_AFTER = Duration.ofSeconds(1);
 
   /** One node's part in a read. It returns only what it has verified. */
   interface Question<T> {
@@ -36,7 +37,7 @@ final class Nodes implements AutoCloseable {
 
   final Dialer dialer;
   final Trust trust;
-  /** All nodes of a read have failed, and they may be voters that have retired. */
+  /** A read is held up by voters, which may have retired. */
   volatile boolean lost;
   private final Executor threads;
   private final Map<Target, Node> known = new ConcurrentHashMap<>();
@@ -74,7 +75,7 @@ final class Nodes implements AutoCloseable {
     return Stream.concat(voters.stream(), listed.map(Target::anyAt)).toList();
   }
 
-  void allFailed(Collection<Target> targets) {
+  void heldUpBy(Collection<Target> targets) {
     if (voters().stream().anyMatch(voter -> targets.stream().anyMatch(target -> target.address().equals(voter.address())))) {
       lost = true;
     }
@@ -138,8 +139,9 @@ final class Nodes implements AutoCloseable {
     private final Deque<Turn> waiting = new ArrayDeque<>();
     private final Map<Target, String> problems = new LinkedHashMap<>();
     private final Set<Target> liars = new HashSet<>();
-    private final Set<Target> failures = new HashSet<>();
     private final Denials denials = new Denials();
+    private final Deadline heldUp = Deadline.after(HELD_UP_AFTER);
+    private long epoch = trust.membership().epoch();
 
     Race(Question<T> question) {
       this.question = question;
@@ -154,6 +156,7 @@ final class Nodes implements AutoCloseable {
     T run(Deadline deadline) throws TallyException, InterruptedException {
       Deadline hedge = Deadline.after(Duration.ZERO);
       for (checkUsable(); !deadline.passed() && !(waiting.isEmpty() && running.isEmpty()); checkUsable()) {
+        followSeats();
         long untilNext = waiting.isEmpty() ? HEDGE.toNanos() : Math.max(hedge.left(), waiting.peek().notBefore.left());
         if (untilNext <= 0) {
           Target target = waiting.remove().target;
@@ -178,6 +181,18 @@ final class Nodes implements AutoCloseable {
       throw liars.isEmpty() ? new RetryableException("no node could answer: " + why) : new UnverifiedException("no answer verifies: " + why);
     }
 
+    /** Turns to the present voters, if it has asked any that have retired. */
+    private void followSeats() {
+      if (heldUp.passed()) {
+        heldUpBy(problems.keySet());
+      }
+      long present = trust.membership().epoch();
+      if (epoch != present && problems.keySet().stream().anyMatch(target -> target.isVoter() || trust.hasLeft(target.address()))) {
+        epoch = present;
+        voters().forEach(this::enter);
+      }
+    }
+
     private void failed(Target target, Throwable cause) throws RefusedException {
       problems.put(target, target.address() + ": " + (cause instanceof RuntimeException ? cause : cause.getMessage()));
       int code = cause instanceof Node.Failure failure ? failure.code : 0;
@@ -193,14 +208,7 @@ final class Nodes implements AutoCloseable {
         Tally.LOG.log(System.Logger.Level.WARNING, "an answer failed verification: {0}", problems.get(target));
         liars.add(target);
       } else {
-        if (target.isVoter() || trust.hasLeft(target.address())) {
-          voters().forEach(this::enter); // Its seat may have moved meanwhile.
-        }
         waiting.add(new Turn(target, Deadline.after(PAUSE)));
-      }
-      failures.add(target);
-      if (failures.size() == problems.size()) {
-        allFailed(failures);
       }
     }
   }
