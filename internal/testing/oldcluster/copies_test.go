@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -53,7 +54,7 @@ func TestADiskIsKeptForTheLastRootsOfLostPacks(t *testing.T) {
 	for _, n := range c.Voters[1:] {
 		n.Stop()
 	}
-	lost := c.glob("*/packs/*/*.head")[:3]
+	lost := slices.Concat(c.glob("*/packs/*/*.head")[:3], c.glob("*/roots/*/*")) // Or the other voters would copy the roots from there.
 	for _, n := range c.Voters[1:] {
 		lost = append(lost, logtest.Must(filepath.Glob(filepath.Join(n.DataDir, "index", "roots-*")))...)
 	}
