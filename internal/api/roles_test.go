@@ -41,7 +41,7 @@ var allowed = map[protoreflect.Name]pki.Roles{
 	"Barrier": heads, "Upgrade": pki.Admin, "SetBounds": pki.Admin, "ForgetLearner": pki.Admin, "ExportState": pki.Voter | pki.Learner,
 	"Tail":      all,
 	"GetStatus": pki.Admin | pki.Reader | pki.Monitor, "Swap": pki.Admin, "PrepareSwap": pki.Admin, "Move": pki.Admin,
-	"AppointNotary": pki.Admin, "FindNotary": pki.Voter,
+	"AppointNotary": pki.Admin, "FindNotary": pki.Voter, "AnswerNotary": pki.Notary, "ExcuseNotary": pki.Admin, "WarnNotary": pki.Admin,
 	"ListCopies": pki.Admin, "CheckCopy": pki.Admin,
 	"ReadCopy": pki.Admin | pki.Reader | pki.Voter | pki.Learner, "GetVolume": pki.Admin | pki.Reader | pki.Voter | pki.Learner,
 	"Testify": pki.Admin | pki.Reader | pki.Monitor | pki.Voter | pki.Learner, "Depose": pki.Admin | pki.Learner, "ListCallers": pki.Admin, "Examine": pki.Admin, "Resume": pki.Admin,
