@@ -42,8 +42,9 @@ func TestEntriesOfVersions4And5ReplayToTheReleasedResultsAndStates(t *testing.T)
 			if i == 3000 {
 				b.upgradeTo(5)
 			}
-			submitter, c := pick(d.Rand, people...), ledger.Command(nil)
-			if c = d.command(submitter); b.terms.Version >= 4 {
+			submitter := pick(d.Rand, people...)
+			c := d.command(submitter)
+			if b.terms.Version >= 4 {
 				c = d.tried(submitter)
 			}
 			command := c.Encode()
@@ -51,14 +52,14 @@ func TestEntriesOfVersions4And5ReplayToTheReleasedResultsAndStates(t *testing.T)
 				command[1] = byte(d.IntN(30))
 			}
 			if b.step.IDTime = b.step.Time + d.Int64N(200_000) - 100_000; d.IntN(40) == 0 {
-				fmt.Fprintln(all, b.Deny(&b.step, submitter, command))
+				fmt.Fprintf(all, "%v\n", b.Deny(&b.step, submitter, command))
 				continue
 			}
 			raw := b.execute(submitter, command)
 			if seen[ledger.Code(raw[1])] = true; raw[1] == byte(ledger.OK) {
 				d.note(submitter, c)
 			}
-			fmt.Fprintln(all, raw, b.step.Lines)
+			fmt.Fprintf(all, "%v %v\n", raw, b.step.Lines)
 			if d.IntN(100) == 0 {
 				b.pass(time.Duration(d.IntN(10)/3) * 24 * time.Hour)
 				all.Write(stateOf(t, b.Ledger))

@@ -82,8 +82,9 @@ func TestRunsOnDiskChangeNoResult(t *testing.T) {
 				hosted.upgrade()
 				plain.upgrade()
 			}
-			submitter, c := pick(d.Rand, people...), ledger.Command(nil)
-			if c = d.command(submitter); plain.terms.Version >= 4 {
+			submitter := pick(d.Rand, people...)
+			c := d.command(submitter)
+			if plain.terms.Version >= 4 {
 				c = d.tried(submitter)
 			}
 			_, reference := ledger.Unwrap(c)

@@ -22,6 +22,7 @@ import (
 // typedAmount is an amount that is yet to be compared with its asset.
 type typedAmount struct {
 	what, text string
+	named      string // the asset that the command names, if any
 	units      int64
 	places     int
 	of         assetFinder
@@ -71,14 +72,11 @@ func addAmountFlags(command *cobra.Command, asset *string) *cobra.Command {
 
 var amountPattern = regexp.MustCompile(`^\+?([0-9]+)(?:\.([0-9]+))?$`)
 
-// amount reads an amount of the asset that is named, or else of the one that is found.
+// amount reads an amount, and keeps it to be compared with the asset that is found.
 func (p *arguments) amount(text, what, named string, found assetFinder) int64 {
-	if named != "" {
-		found = assetNamed(named)
-	}
 	if parts := amountPattern.FindStringSubmatch(text); parts != nil {
 		if units, err := strconv.ParseInt(parts[1]+parts[2], 10, 64); err == nil {
-			p.typed = typedAmount{what, text, units, len(parts[2]), found}
+			p.typed = typedAmount{what, text, named, units, len(parts[2]), found}
 			return units
 		}
 	}
@@ -92,7 +90,13 @@ func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, 
 	switch {
 	case errors.Is(err, client.ErrNotFound) && (t.places == 0 || mayBeResent):
 		return nil // The ledger will refuse it, or knows it from its first try, which may have ended its hold.
-	case err != nil && !errors.Is(err, errNoDecimalsYet):
+	case errors.Is(err, errNoDecimalsYet) && t.places == 0:
+		return nil
+	case errors.Is(err, errNoDecimalsYet):
+		return usageError("%s must be a whole number of the smallest unit, not %q, since %w", t.what, t.text, err)
+	case err == nil && t.named != "" && t.named != asset.Code:
+		return nil // The ledger will refuse it.
+	case err != nil:
 		return fmt.Errorf("nothing was sent, since the asset of %s cannot be read: %w", t.what, err)
 	}
 	if err := t.fits(asset); err != nil {

@@ -42,7 +42,7 @@ func TestAnAmountIsNeverTakenForAHundredthOrAHundredTimesItself(t *testing.T) {
 		s.says(2, "nothing is rounded", with("2.500"))
 		s.says(2, "with a point", with("2,50"))
 		s.says(2, "whole number", with("2.50 --minor-units"))
-		s.says(4, "wrong_asset", strings.Replace(with("250 --asset USD"), "--reference ", "--reference other-", 1)+" --minor-units")
+		s.says(4, "wrong_asset", strings.Replace(with("2.50 --asset USD"), "--reference ", "--reference other-", 1))
 		id := " --id " + client.NewID().String()
 		s.says(0, "250 minor units of EUR", with("2.50 --asset EUR"+id))
 		s.says(0, "250 minor units of EUR", with("250 --minor-units --asset EUR"+id))
@@ -108,4 +108,13 @@ func TestNoAccountIsOpenedForAMistypedOwner(t *testing.T) {
 	s.MustRun("credentials", "delegate", "--dir", s.Dir)
 	s.MustRun("credentials", "invite", "dave", "--role", "client")
 	s.says(0, "", "open 5 --owner dave")
+}
+
+func TestAmountsAreWholeNumbersUntilTheUpgradeIsFinished(t *testing.T) {
+	s := startSession(t, testcluster.Options{ThirdRules: true})
+	s.says(0, "", "open 2 --issuing --asset EUR")
+	s.says(0, "", "open 3 --asset EUR --amount 250 --from 2")
+	s.says(2, "upgrade finish", "transfer 2 3 2.50")
+	s.says(1, "upgrade finish", "asset EUR --decimals 2 --confirm")
+	s.hasBalance("3", "250")
 }

@@ -105,10 +105,11 @@ func (v entryView) refusal() error {
 	if _, byIndex := readin.HoldIndex(v.Command); byIndex && v.code == ledger.NoHold {
 		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), takenForIndex))
 	}
-	detail := ""
 	if v.mayLackOwner() {
-		detail = "; check how --owner is spelt. If it is right, invite that name first or add --to-be-invited; or, if its credential was issued while the log was out of reach, run tally credentials publish"
+		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). Check how --owner is spelt. If it is right, invite that name first, or add --to-be-invited. "+
+			"If its credential was issued while the log was out of reach, run: tally credentials publish", v.Index, v.code, v.ownerTrouble()))
 	}
+	detail := ""
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)
 	}
@@ -123,6 +124,13 @@ func (v entryView) mayLackOwner() bool {
 	command, _ := ledger.ParseCommand(v.Command)
 	open, plain := command.(ledger.Open)
 	return v.code == ledger.UnknownOwner || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
+}
+
+func (v entryView) ownerTrouble() string {
+	if v.code == ledger.UnknownOwner {
+		return v.code.Meaning()
+	}
+	return ledger.UnknownOwner.Meaning() + ", or the amount comes from an account of another asset"
 }
 
 // note is the attachment in a few words.
