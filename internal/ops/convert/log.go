@@ -59,27 +59,38 @@ func (t *Texts) readByIndex(ctx context.Context, end uint64) error {
 	return nil
 }
 
-// skipHole moves from an entry that no node serves to the first one of the pack's served end.
+// skipHole moves on from an entry that no node serves. A node that began at a snapshot holds only the end of its first pack.
 func (t *Texts) skipHole(ctx context.Context, end uint64) error {
-	lost, resume := t.next, end
-	for probe := end - 1; probe > lost; probe = (lost + resume) / 2 {
-		_, served, err := t.entry(ctx, probe)
-		if err != nil {
-			return err
-		}
-		if served {
-			resume = probe
-		} else {
-			lost = probe
-		}
+	resume, err := servedFrom(t.next, end, func(index uint64) (bool, error) {
+		_, served, err := t.entry(ctx, index)
+		return served, err
+	})
+	if err != nil {
+		return err
 	}
 	if last := len(t.Holes) - 1; last >= 0 && t.Holes[last].Last+1 == t.next {
-		t.Holes[last].Last = lost
+		t.Holes[last].Last = resume - 1
 	} else {
-		t.Holes = append(t.Holes, verify.Range{First: t.next, Last: lost})
+		t.Holes = append(t.Holes, verify.Range{First: t.next, Last: resume - 1})
 	}
 	t.next = resume
 	return nil
+}
+
+// servedFrom finds where the entries that are served up to end begin, after one that is lost.
+// It asks for the last entry first, since a lost pack is mostly lost whole.
+func servedFrom(lost, end uint64, isServed func(uint64) (bool, error)) (uint64, error) {
+	for probe := end - 1; probe > lost; probe = (lost + end) / 2 {
+		switch served, err := isServed(probe); {
+		case err != nil:
+			return 0, err
+		case served:
+			end = probe
+		default:
+			lost = probe
+		}
+	}
+	return end, nil
 }
 
 func (t *Texts) entry(ctx context.Context, index uint64) (_ client.Found, served bool, _ error) {
