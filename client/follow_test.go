@@ -96,6 +96,7 @@ func TestAStreamGivesWhatTheStatementsDo(t *testing.T) {
 	for name, options := range map[string]testcluster.Options{"new": {}, "from rules 5": {FifthRules: true}, "from rules 3": {ThirdRules: true}, "from rules 1": {Unswitched: true}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			options.Clients = []string{"alice", "bob"}
 			c := testcluster.Start(t, options)
 			b := bank{Cluster: c, t: t, admin: c.Client("admin")}
 			b.book(b.admin, ledger.Open{Account: 1, Issuing: true}, "")

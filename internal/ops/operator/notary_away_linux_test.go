@@ -143,6 +143,7 @@ func TestANotaryThatIsRebootedWaitsForBothOtherSeats(t *testing.T) {
 			mustBeStopped(t, c)
 			test.mend(c, test.absent(c))
 			mustSave(t, c, "pay Bob")
+			c.AwaitCleared("notary_away")
 			each(c.Voters[:2], func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
 		})
 	}
