@@ -9,10 +9,12 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/base/wait"
 	"tally/ledger"
 )
 
@@ -133,8 +135,12 @@ func inAsset(asset ledger.Asset, units int64) string {
 
 var errNoDecimalsYet = errors.New("assets have no decimal places until tally upgrade finish has been run")
 
+// read waits for nodes that are down or busy until the context ends, as the sending that follows it would.
 func (find assetFinder) read(ctx context.Context, r *client.Reader) (ledger.Asset, error) {
 	asset, err := find(ctx, r)
+	for isAny(err, client.ErrUnavailable, client.ErrFull) && !errors.Is(err, client.ErrUnverified) && wait.Sleep(ctx, 200*time.Millisecond) {
+		asset, err = find(ctx, r)
+	}
 	if errors.Is(err, client.ErrInvalid) && r.Trust().History().Genesis().Machine == ledger.Name {
 		err = errNoDecimalsYet
 	}

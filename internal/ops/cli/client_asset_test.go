@@ -118,3 +118,24 @@ func TestAmountsAreWholeNumbersUntilTheUpgradeIsFinished(t *testing.T) {
 	s.says(1, "upgrade finish", "asset EUR --decimals 2 --confirm")
 	s.hasBalance("3", "250")
 }
+
+func TestAPaymentWaitsForVotersThatAreRestartingThoughItReadsItsAssetFirst(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	for _, voter := range s.Voters {
+		voter.Stop()
+	}
+	code := make(chan int, 1)
+	go func() { code <- s.Run("transfer", "1", "2", "5", "--timeout", "2m").Code }()
+	s.says(3, "nothing was sent", "transfer 1 2 7 --timeout 1s")
+	for _, voter := range s.Voters {
+		voter.Start()
+	}
+	if got := <-code; got != 0 {
+		t.Fatalf("the transfer exits %d, though the voters were back within its timeout", got)
+	}
+	for _, voter := range s.Voters {
+		voter.AwaitReady()
+	}
+	s.hasBalance("2", "5")
+}
