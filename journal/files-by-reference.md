@@ -48,3 +48,7 @@ So does a reference with decomposed accents: to compose it would respell one tha
 ## Assets
 Reading every row's account costs a round trip each. Naming one asset on every line breaks files in two, such as the settlement example's.
 So 32 accounts are read, and later lines name the asset to the ledger. A file of whole numbers does not follow its asset: its script may be older than the asset's decimal places, and would pay a hundred times over.
+
+## Its speed
+`BenchmarkBulk/references` sent 500,000 lines, four times each in turn on a 32-core VM. 8b2565ed did 68,500, 86,800, 90,000 and 59,300 lines a second, and afd4f105 did 87,700, 83,100, 60,700 and 62,100.
+The slow runs of both are those in which the host withheld time, so no difference is shown. The sender took 20 to 24 µs of CPU a line, against 23 to 30, and 172 MiB, against 148 to 162.
