@@ -53,7 +53,7 @@ func TestAPayeeReadsOfAnEntryOnlyWhatItsHistoryShows(t *testing.T) {
 	pay := func(to uint64, amount int64) ledger.Transfer {
 		return ledger.Transfer{From: alices, To: to, Amount: amount}
 	}
-	lines := []ledger.Command{pay(bobs, 11), pay(carols, 12), named("line", ledger.Legs{pay(bobs, 13), pay(carols, 14)})}
+	lines := []ledger.Command{named("first", pay(bobs, 11)), named("second", pay(carols, 12)), named("line", ledger.Legs{pay(bobs, 13), pay(carols, 14)})}
 	secret(alice, ledger.BeginRun{Batch: "wages", Run: 7, Lines: 3, File: ledger.Digest{1}})
 	for i, judge := range []func(*client.Client, ledger.Command){shown, secret, secret} {
 		judge(alice, ledger.RunLine{Run: 7, Turn: uint32(i + 1), Command: lines[i]})
