@@ -46,7 +46,9 @@ func TestAnAmountIsReadInTheAssetOfItsAccounts(t *testing.T) {
 		{header + "1000;1001;12.50", none, "pays 1250."},
 		{header + "1000;1001;12.5\n1000;1001;250", none, "pays 25000."},
 		{header + "1000;1001;250\nTotal;;250.00", none, "pays 25000."},
-		{header + "1000;1001;250;eur", none, "pays 25000."},
+		{header + "1000;1001;250;eur\nTotal;;250", none, "only whole numbers"},
+		{header + "1000;1001;250;eur", 2, "pays 25000."},
+		{header + "3000;3001;250;JPY", none, "pays 250."},
 		{header + "1000;1001;250\nTotal;;250", none, "only whole numbers"},
 		{header + "1000;1001;250", 2, "pays 25000."},
 		{header + "1000;1001;250", 0, "pays 250."},
@@ -80,6 +82,7 @@ func TestAnAmountIsReadInTheAssetOfItsAccounts(t *testing.T) {
 		{header + "4000;4001;$12.50;CAD\n" + header + "Total;;$12.50;CAD", none, "pays 1250."},
 
 		{typed + "open;9;EUR;1000;;1.5", none, "pays 150."},
+		{typed + "open;9;EUR;1000;;5000\ntransfer;;;1000;9;250\nTotal;;;;;5250", none, "only whole numbers"},
 		{typed + "open;9;EUR\nopen;7;JPY\nopen;8;JPY\ntransfer;;;7;8;250", none, "pays 250."},
 		{typed + "post;;;;;1.5;;;H", none, "pays 150."},
 		{typed + "post;;;;;$1.5;;;H", none, another},
@@ -114,4 +117,11 @@ func TestAFileOfManyAccountsLeavesItsAssetToTheLedgerToCheck(t *testing.T) {
 		t.Errorf("%v, after %d look-ups", err, assets.asked)
 	}
 	wantOutcome(t, rows(6000), Format{Assets: assets}, "--decimals") // No line can name the asset that has no name.
+}
+
+func TestIgnoringAColumnOfCurrenciesKeepsThatOfAssets(t *testing.T) {
+	lines, err := parseAs(t, "type,account,asset,Currency\nopen,9,EUR,Euro\n", Format{Ignore: []string{"currency"}})
+	if err != nil || lines[0].Command().(ledger.Open).Asset != "EUR" {
+		t.Errorf("%v, %v", lines, err)
+	}
 }

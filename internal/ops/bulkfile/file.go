@@ -166,7 +166,7 @@ type builder struct {
 	*File
 	sum        sum
 	totaled    bool                // its own total has matched
-	showsUnit  bool                // an amount has decimal places or a currency
+	showsUnit  bool                // an amount has decimal places or a sign
 	references map[[16]byte]uint32 // the row of each, by its hash
 }
 

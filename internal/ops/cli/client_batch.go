@@ -29,27 +29,35 @@ func (a *app) batchListCommand() *cobra.Command {
 				if name := r.Trust().History().Genesis().Machine; name != ledger.Name {
 					return fmt.Errorf("batches are the ledger's, and this cluster runs the state machine %q", name)
 				}
-				ctx, cancel := a.deadline(command.Context())
-				defer cancel()
-				batches := []openBatch{}
-				for after, more := uint64(0), true; more; {
-					answer, err := r.Query(ctx, ledger.OpenBatchesQuery(after), client.Freshness{Barrier: true})
-					if err != nil {
-						return err
-					}
-					page, err := ledger.ParseOpenBatches(answer.Data)
-					if err != nil {
-						return err
-					}
-					for _, b := range page {
-						batches, after = append(batches, openBatch(b)), b.Began
-					}
-					more = len(page) == ledger.MaxOpenBatches
+				batches, err := a.openBatches(command.Context(), r)
+				if err != nil {
+					return err
 				}
 				return a.print(map[string]any{"batches": batches}, func(w io.Writer) { writeBatches(w, batches) })
 			})
 		},
 	}
+}
+
+func (a *app) openBatches(ctx context.Context, r *client.Reader) ([]openBatch, error) {
+	ctx, cancel := a.deadline(ctx)
+	defer cancel()
+	batches := []openBatch{}
+	for after, more := uint64(0), true; more; {
+		answer, err := r.Query(ctx, ledger.OpenBatchesQuery(after), client.Freshness{Barrier: true})
+		if err != nil {
+			return nil, err
+		}
+		page, err := ledger.ParseOpenBatches(answer.Data)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range page {
+			batches, after = append(batches, openBatch(b)), b.Began
+		}
+		more = len(page) == ledger.MaxOpenBatches
+	}
+	return batches, nil
 }
 
 func writeBatches(w io.Writer, batches []openBatch) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/client"
 	"tally/internal/base/atomicfile"
 	"tally/internal/ops/bulk"
 	"tally/internal/ops/bulkfile"
@@ -50,6 +52,8 @@ Make corrections in the copy, and keep its references. In the original, a line w
 		if err := a.loadFile(command.Context(), format, args[0], func(file *bulkfile.File) error {
 			if file.Misspelt != nil {
 				return fmt.Errorf("%s %w", file.Name, file.Misspelt)
+			} else if err := a.checkNotHalfPaid(command.Context(), file, name); err != nil {
+				return err
 			} else if err := file.WriteWithReferences(&text, name); err != nil {
 				return err
 			}
@@ -68,6 +72,31 @@ Make corrections in the copy, and keep its references. In the original, a line w
 	command.Flags().StringVar(&name, "name", "", "the `name` that each reference begins with, such as payroll-2027-02")
 	command.Flags().StringVar(&output, "output", "", "write the copy to this `file` (default: beside FILE, with the name in its own)")
 	return command
+}
+
+// checkNotHalfPaid refuses a file that an earlier release has begun to pay without references, since the copy would pay those lines again.
+// A file whose batch is finished or closed may be an unchanged payroll, which is owed anew.
+func (a *app) checkNotHalfPaid(ctx context.Context, file *bulkfile.File, name string) error {
+	if _, err := a.findConnection(); errors.Is(err, errNoConnection) || file.Unreferenced == 0 {
+		return nil
+	}
+	return a.withReader("", func(r *client.Reader) error {
+		ctx, cancel := a.deadline(ctx)
+		defer cancel()
+		digest := ledger.FileDigest(bulk.LineNames(file))
+		state, _, err := client.AskLedger[ledger.BatchState](ctx, r, ledger.BatchQuery(name, digest), afterBarrier)
+		if err != nil {
+			return err
+		}
+		batches, err := a.openBatches(ctx, r)
+		for _, b := range batches {
+			if b.Began == state.Twin || b.Name == name && b.Booked > 0 && state.File == digest {
+				return withExit(exitRefused, fmt.Errorf("the open batch %s has paid %d lines of %s without references, and a copy would pay them again, so nothing was written. "+
+					"List the rest with tally batch unpaid, and give only that references. Only if the whole file is owed once more, close that batch first", b.Name, b.Booked, file.Name))
+			}
+		}
+		return err
+	})
 }
 
 // keepsEarlierCopy refuses to replace a copy with one that lacks any of its references. That line may be paid, and would be paid again in its new form.

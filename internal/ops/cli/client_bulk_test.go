@@ -234,6 +234,10 @@ func TestBatchesOfTheLastReleaseAreFinishedAfterTheUpgrade(t *testing.T) {
 	s.MustRun(append([]string{"batch", "unpaid", "--output", rest}, plain...)...)
 	s.MustRun("batch", "references", rest, "--name", "may")
 	s.want(0, "1 booked", "bulk", filepath.Join(s.dir, "rest.may.csv"), "--batch", "rest")
+	for _, name := range []string{"june", "plain"} {
+		s.want(4, "a copy would pay them again", "batch", "references", plain[0], "--total", "17", "--name", name)
+	}
+	s.MustRun("batch", "close", "plain")
 	s.MustRun("batch", "references", plain[0], "--total", "17", "--name", "june")
 	s.want(0, "3 booked", "bulk", filepath.Join(s.dir, "plain.june.csv"), "--batch", "june")
 	for account, want := range map[int]int{2: lines, 3: 20, 4: 14} {
