@@ -3,7 +3,7 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file describes the code of its day,
 so its paths and figures may be out of date. [The docs](../README.md#documentation) describe the present.
 
-[bugs/](bugs) has one file for each fault that was found in 9bca2f6, in e0dc65d7 or in their fixes, and then worked on. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
+[bugs/](bugs) has one file for each fault that was found in 9bca2f6 or later, and then worked on. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
 [promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md), [promises-at-b15561f](promises-at-b15561f.md) and [promises-at-842c718](promises-at-842c718.md) after some of them.
 
 [second-bug-round](second-bug-round.md) says who tested e0dc65d7 and its fixes, and what they found. [promises-at-e0dc65d7](promises-at-e0dc65d7.md) has a verdict for each promise before those fixes, and [promises-at-48a8dd1d](promises-at-48a8dd1d.md) after the first of them. [promises-at-40ff5f44](promises-at-40ff5f44.md) is the latest. [listed-keys](listed-keys.md) says why the log lists every key. [limits](limits.md) argues each limit, and [loosened-tests](loosened-tests.md) and [review-of-changed-tests](review-of-changed-tests.md) say which tests are milder than they were.
@@ -24,18 +24,20 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [the-lent-id-window](the-lent-id-window.md) | The ids that a voter borrows with a snapshot | |
 | [cheaper-cuts](cheaper-cuts.md) | Making a cut cheaper, and what that did not gain | |
 | [run-to-completion](run-to-completion.md) | The waits on a vote's way | |
-| [a-votes-way-to-the-disk](a-votes-way-to-the-disk.md) | A vote's way to the disk | |
+| [a-votes-way-to-the-disk](a-votes-way-to-the-disk.md) | A vote's way to the disk | **In part left out** of [the merge](the-merge.md). |
 | [a-voter-that-falters](a-voter-that-falters.md) | A voter that falters | |
 | [three-trips-and-jitter](three-trips-and-jitter.md) | A takeover in three trips, and timeouts that follow jitter | **In part left out** of [the merge](the-merge.md). |
 | [a-larger-id-window](a-larger-id-window.md) | A larger id window, and a quicker start | |
+| [paced-time](paced-time.md) | Why entries are dated by running time, and not by two clocks | |
 
 ## Recovery and membership
 
 | file | about | since then |
 |---|---|---|
 | [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | **In part replaced.** With [notaries](notaries.md) it does not. |
-| [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | |
+| [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | **In part replaced.** Notaries are required, and [hold a lease](a-notary-that-was-away.md). |
 | [running-a-notary](running-a-notary.md) | A notary's process: its files, how its voter finds it, and its credentials | |
+| [a-notary-that-was-away](a-notary-that-was-away.md) | A notary's lease, and why notaries are required | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |
@@ -64,7 +66,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [the-detour](the-detour.md) | Receipts from the follower while a voter is out | |
 | [client-transport](client-transport.md) | Plain frames in place of HTTP/2 | |
 | [client-sweeps](client-sweeps.md) | Reading many clients on one wake-up | |
-| [admission](admission.md) | Where the queue forms under overload | |
+| [admission](admission.md) | Where the queue forms under overload | **In part replaced.** The window is now [guarded by the rate](admission-by-rate.md). |
 | [a-pause-is-no-overload](a-pause-is-no-overload.md) | Why a stalled voter refuses nothing | |
 | [full-links-and-disks](full-links-and-disks.md) | Using what a full link or disk can carry | |
 | [single-calls](single-calls.md) | The cost of one call over gRPC and JSON | |
@@ -76,6 +78,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [what-a-crowd-costs](what-a-crowd-costs.md) | What a crowd's command costs, and what limits the peak | |
 | [member-clients](member-clients.md) | Clients for Java, Python and Node | |
 | [clients-catch-up](clients-catch-up.md) | Bringing the other clients level with Go's | |
+| [one-stream-of-movements](one-stream-of-movements.md) | Why `Movements` is one stream, with a fallback | |
 
 ## The feed
 
@@ -97,7 +100,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 |---|---|---|
 | [store-layout](store-layout.md) | One stream, and a tree of tiles | |
 | [one-rule-for-deletion](one-rule-for-deletion.md) | One pure function decides every deletion, on the node that would lose the bytes | |
-| [writing-segments](writing-segments.md) | How the log's files are written | **In part replaced.** The zeros ahead of the log are gone. |
+| [writing-segments](writing-segments.md) | How the log's files are written | **In part replaced.** The zeros ahead of the log went, and [came back](a-votes-way-to-the-disk.md#zeros-ahead-again) for fast disks. |
 | [tricks-in-the-store](tricks-in-the-store.md) | Which tricks of the store and the state earn their place | |
 | [a-shared-disk](a-shared-disk.md) | Learners on the voters' disk, and the page cache | **In part replaced.** Turns and rests are gone. |
 | [nothing-is-deleted](nothing-is-deleted.md) | Read errors, and setting damage aside | |
@@ -105,7 +108,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [archive-layout](archive-layout.md) | Packs, heads and seals | |
 | [trusting-the-archive](trusting-the-archive.md) | Its label, and who checks it | |
 | [answers-of-s3](answers-of-s3.md) | Which answers of a server or proxy count | |
-| [voters-keep-roots](voters-keep-roots.md) | Why a lost pack hides no other | |
+| [voters-keep-roots](voters-keep-roots.md) | Why a lost pack hides no other | **In part replaced.** Every node that prunes keeps them, and [so does the archive](hashes-apart-from-packs.md). |
+| [hashes-apart-from-packs](hashes-apart-from-packs.md) | Where the archive keeps the roots of its packs | |
 | [an-end-from-outside](an-end-from-outside.md) | When an audit may say "sound" | |
 | [snapshots](snapshots.md) | When to take one, and when to take a peer's | |
 
@@ -116,6 +120,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [state-hash](state-hash.md) | Freezing and hashing a large state | **In part replaced.** A machine with provable tables is hashed as in [provable-state](provable-state.md). |
 | [provable-state](provable-state.md) | Proving one row, one line and one time | |
 | [the-switch](the-switch.md) | Changing the rules of a running log | |
+| [the-birth-mark](the-birth-mark.md) | Naming the rules that a cluster began under | |
 | [wrong-states](wrong-states.md) | Faults of a state machine, and reads that only look fresh | |
 | [verifier-review](verifier-review.md) | What reading the verifier line by line found | |
 | [audit-speed](audit-speed.md) | Keeping all but the replay off its core | |
@@ -129,11 +134,11 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | file | about | since then |
 |---|---|---|
 | [ledger-index](ledger-index.md) | Finding an account among millions | |
-| [references](references.md) | Booking a payment once, within a bound | |
+| [references](references.md) | Booking a payment once, within a bound | **In part replaced.** Old ones are [on disk](references-on-disk.md), and [a retry names its refusal](a-retry-names-its-refusal.md). |
 | [confirmed-results](confirmed-results.md) | Proving the last second's results and rows, and confirming a receipt's result | |
 | [testing-answers](testing-answers.md) | Trying to be given a wrong answer, and whether the changed fault tests are as strict | |
-| [named-batches](named-batches.md) | Paying a file once under its name, noting payments by hand, and holds that have names | |
-| [bulk-sender](bulk-sender.md) | A sender that keeps nothing, its model clerk, and reading files as people save them | |
+| [named-batches](named-batches.md) | Paying a file once under its name, noting payments by hand, and holds that have names | **In part replaced.** Files go [by their references](files-by-reference.md), with no waivers, and a close is final. |
+| [bulk-sender](bulk-sender.md) | A sender that keeps nothing, its model clerk, and reading files as people save them | **In part replaced.** The sender [searches no history, and checks a total](files-by-reference.md). |
 | [lines-in-order](lines-in-order.md) | Keeping a file's lines in order while the lead moves | |
 | [proved-statements](proved-statements.md) | A statement as a chain of proved lines | |
 | [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | **Replaced** by [named-batches](named-batches.md). |
@@ -141,6 +146,10 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **Replaced** by [named-batches](named-batches.md). |
 | [references-on-disk](references-on-disk.md) | Old references on the voters' disks | |
 | [audit-queries](audit-queries.md) | Postings, lists of accounts, and an export to PostgreSQL | |
+| [files-by-reference](files-by-reference.md) | Paying a file by its references, and checking it by its total | |
+| [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
+| [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
+| [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
 
 ## Operating
 
@@ -163,7 +172,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
 | [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 are gone. |
 | [hand-offs](hand-offs.md) | Fewer changes of thread in a voter | **In part replaced.** A plain lock and Go's timer are back. |
-| [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again. |
+| [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again, and then by [sixteen at a time](sixteen-hashes-at-a-time.md). |
 | [second-round-of-speed](second-round-of-speed.md) | Which gains held up in alternating runs | |
 | [where-the-milliseconds-go](where-the-milliseconds-go.md) | One command's stages on real packets, and the gains that were taken back | |
 | [what-a-learner-costs](what-a-learner-costs.md) | A learner's CPU, and the goroutine that applies | |
@@ -194,8 +203,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [overlapping-faults](overlapping-faults.md) | What those scenarios found | |
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
-| [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | |
-| [testing-batches-under-faults](testing-batches-under-faults.md) | Two checkers kill, edit and double files while nodes fail | |
+| [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | **In part replaced.** Files go [by their references](files-by-reference.md). |
+| [testing-batches-under-faults](testing-batches-under-faults.md) | Two checkers kill, edit and double files while nodes fail | **In part replaced.** Files go [by their references](files-by-reference.md). |
 | [testing-deletion](testing-deletion.md) | Trying to lose a last copy, and whether the changed tests of deletion and successors are as strict | |
 | [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
 | [last-round-checks](last-round-checks.md) | What the checker and the lab had missed, and what they showed of the fixed code | |
@@ -208,11 +217,13 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [testing-branches](testing-branches.md) | Testing branches, `tally follow` and joint proofs | |
 | [testing-the-voting-path](testing-the-voting-path.md) | Testing the voting path | |
 | [testing-references](testing-references.md) | Trying to book an old reference twice | |
-| [testing-spares-and-faltering](testing-spares-and-faltering.md) | Testing spares, faltering voters and witnesses | |
+| [testing-spares-and-faltering](testing-spares-and-faltering.md) | Testing spares, faltering voters and witnesses | **In part left out** of [the merge](the-merge.md). |
 | [testing-the-fetch](testing-the-fetch.md) | Testing a voter's fetch from several sources | |
 | [testing-keys](testing-keys.md) | Testing the list of keys | |
 | [testing-the-upgrade](testing-the-upgrade.md) | Testing the upgrade | |
 | [testing-clients](testing-clients.md) | Testing the clients for Java, Python and Node | |
 | [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
 | [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
-| [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | |
+| [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
+| [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
+| [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |

@@ -14,7 +14,7 @@ the page had the date and the text of a line's name in the wrong order. The page
 
 A clerk runs the real command. Each bill has amounts of its own, so the judge finds its payments by the log's results alone, whatever the reference ledger thinks of the batch.
 The clerk edits one bill of each file without knowing whether it is paid. That bill has four versions: its own, another amount, an account that is not open, and none. One of them always lets the file finish.
-A file is sent under another name only once it is finished. Before that, two names with two versions of a bill may both pay it, as [the manual says](../docs/files.md#equal-payments).
+A file is sent under another name only once it is finished. Before that, two names with two versions of a bill may both pay it, as the manual said then.
 
 A build with two planted faults failed both new checks in its first schedule (seed 13). Its ledger found no equal payments, and its sender dropped a line of any long file.
 The examples that were printed are all of the first fault. The judge's tests show on a spoilt record that an unpaid line is caught.

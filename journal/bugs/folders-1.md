@@ -1,6 +1,6 @@
 # folders-1: commands reported success on a folder that was not what they were told
 
-- **Found by** a model's study of the known losses, on 8b2565ed.
+- **Found by** a model that went through the known losses, on 8b2565ed.
 - **Showed.** `tally successor fence` with a mistyped `--data` made that folder, said "The voter's signing keys are erased", and exited 0. The true keys remained. `tally audit` called an archive with no label sound.
 - **The rest of the kind,** found by reading. With another stopped voter's `--data`, `fence` erased that voter's keys. `release` judged one node's disk by another's folder, and `restore --overwrite` asked the wrong two voters before it deleted a log.
   `fence`, `found` and `restore` took a place with packs and no label for the archive, though no node would. `audit` of a node's settings read the folder that the node had left.

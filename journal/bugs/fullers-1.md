@@ -25,7 +25,7 @@ A voter also takes no snapshot that lies between its log's end and its journal's
 
 | option | verdict |
 |---|---|
-| End the core only once the state must be fetched, as a model's study proposed | Not chosen. The core would vote all through a rebuild that then fails, and the lender's snapshot would often lie inside those votes. On an idle log no later one comes for hours. |
+| End the core only once the state must be fetched, as a model first proposed | Not chosen. The core would vote all through a rebuild that then fails, and the lender's snapshot would often lie inside those votes. On an idle log no later one comes for hours. |
 | Take such a snapshot if the log needs this voter | Not chosen. That is just when the other two are nearest to being lost. |
 | Replay the journal on the log that was set aside | Not built. Retention deletes that log at once, since the archive has it. |
 | **End the core whenever the state is gone** | Chosen. The journal is then ahead of the log only by the blocks that were on their way to it. |
