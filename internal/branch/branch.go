@@ -1,4 +1,4 @@
-// Package branch keeps one owner's accounts and movements near their readers, with only a client's credential.
+// Package branch keeps one owner's accounts and movements near their readers, with only a viewer's credential.
 //
 // It follows the owner's chain from any node (follow.go), fetches whatever history it lacks (backfill.go),
 // and answers the ledger's reads from its own books (reads.go). It stores nothing that package client has not proved,

@@ -24,9 +24,9 @@ func (a *app) branchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "branch --data FOLDER",
 		Short: "Keep a verified copy of your own accounts, and answer reads from it",
-		Long: `Run a branch until SIGTERM or Ctrl-C. It needs only a client's credential, and copies the accounts and movements of that
-credential's owner. It proves each, and that none is missing. It answers tally balance, history and statement for that owner alone,
-also while it is cut off.`,
+		Long: `Run a branch until SIGTERM or Ctrl-C. It needs only a viewer's or a client's credential, and copies the accounts and movements
+of that credential's owner. It proves each, and that none is missing. It answers tally balance, history and statement for that
+owner alone, also while it is cut off.`,
 		Example: `  tally branch --connection bank/users/alice --data alice-branch
   tally balance 100 --branch 127.0.0.1:7500 --stale --connection bank/users/alice`,
 		Args: cobra.NoArgs,
