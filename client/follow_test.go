@@ -54,7 +54,9 @@ func TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll(t *testing.T) {
 		}
 		break
 	}
-	if read.Load() >= accounts*rounds/2 {
+	// The budget holds so many of the smallest movements. It is filled with each account's newest page, which is dropped, and then with its oldest.
+	const budget = (24 << 20) / (640 + 1536)
+	if read.Load() > 2*budget {
 		t.Errorf("it has read %d movements at its first posting", read.Load())
 	}
 }

@@ -92,6 +92,9 @@ func (o *office) beginRun(key [2]string) {
 	if o.IntN(2) == 0 {
 		begin.Waived = o.node.step.Index - o.Uint64N(300)
 	}
+	if o.node.terms.Version >= 6 && begin.File[0] > 2 { // Only the first file of a batch gets a run.
+		begin.File[0] = 0
+	}
 	if o.execute(key[0], "", begin).Code == ledger.OK {
 		o.runs[key] = &run{begin: begin}
 	}
@@ -99,10 +102,17 @@ func (o *office) beginRun(key [2]string) {
 
 func (o *office) sendLine(key [2]string) {
 	state, line := o.node.batch(key[0], key[1]), o.draw(key[0])
+	compared := min(state.Forgotten, state.Began)
+	if o.node.terms.Version >= 6 { // A line has a reference, and meets only the remembered payments since its batch began.
+		if _, has := line.(ledger.Referenced); !has {
+			line = dated(fmt.Sprint(o.Uint64()), pick(o.Rand, time.Time{}, time.UnixMilli(o.node.step.Time)), line)
+		}
+		compared = max(state.Forgotten, state.Began)
+	}
 	outside, anywhere := o.equal(key[0], key[1], line)
 	result := o.execute(key[0], key[1], o.runs[key].next(line))
 	switch t := o.node.t; {
-	case result.Code == ledger.OK && outside >= state.Waived && outside > min(state.Forgotten, state.Began):
+	case result.Code == ledger.OK && outside >= state.Waived && outside > compared:
 		t.Fatalf("%s repeats entry %d in %+v", ledger.Describe(line), outside, state)
 	case result.Code == ledger.Overlap && (outside == 0 || result.Entry < state.Waived || result.Entry > anywhere):
 		t.Fatalf("%s is stopped for entry %d in %+v", ledger.Describe(line), result.Entry, state)
@@ -117,6 +127,10 @@ func (o *office) sendLine(key [2]string) {
 func (o *office) act() {
 	key := [2]string{pick(o.Rand, "ann", "ann", "bob", "house"), fmt.Sprint(int(o.node.step.Index)/1500 + o.IntN(3))}
 	before := o.node.batch(key[0], key[1])
+	for o.node.terms.Version >= 6 && before.Began != 0 && !before.Open && o.IntN(20) > 0 { // A close is final, so the work goes on under a new name.
+		key[1] += "+"
+		before = o.node.batch(key[0], key[1])
+	}
 	switch n := o.IntN(100); {
 	case n == 0:
 		o.execute(key[0], "", ledger.CloseBatch{Batch: key[1]})
@@ -135,6 +149,10 @@ func (o *office) act() {
 
 func TestNoLineRepeatsARememberedPaymentAndARestoredNodeAgrees(t *testing.T) {
 	t.Parallel()
+	underVersions5And6(t, runOffices)
+}
+
+func runOffices(t *testing.T, newBank bankMaker) {
 	seen := map[ledger.Code]int{}
 	for seed := range uint64(6) {
 		b := newBank(t, map[string]uint64{"payments": 64 << seed, "closed_lines": 64 << seed, "open_lines": 6000, "undated": 2048})
@@ -150,7 +168,7 @@ func TestNoLineRepeatsARememberedPaymentAndARestoredNodeAgrees(t *testing.T) {
 		}
 	}
 	for _, code := range []ledger.Code{ledger.OK, ledger.Overlap, ledger.TooOld, ledger.Full, ledger.Displaced, ledger.NoAccount} {
-		if seen[code] < 10 {
+		if seen[code] < 10 && (code != ledger.TooOld || newBank(t, nil).terms.Version < 6) { // Only version 5 stops at a forgotten payment.
 			t.Errorf("too few commands were %v: %v", code, seen)
 		}
 	}

@@ -321,9 +321,17 @@ func TestOpenLinesAreBoundedUntilABatchIsClosed(t *testing.T) {
 
 func TestBookedLinesAreListedInPagesWhateverTheirLegs(t *testing.T) {
 	t.Parallel()
-	b := richBankOf(t, 5, nil)
+	listInPages(t, richBankOf(t, 5, nil))
+	listInPages(t, richBankOf(t, 6, nil))
+}
+
+func listInPages(t *testing.T, b *bank) {
 	file := slices.Repeat([]ledger.Command{pay(10, 20, 1)}, ledger.MaxBookedLines+70)
 	file[3], file[64], file[65] = slices.Repeat(ledger.Legs{pay(10, 30, 1)}, 200), ledger.Note("part two"), ledger.Legs{pay(10, 30, 1), pay(10, 30, 2)}
+	if b.terms.Version >= 6 { // A note takes no reference, and so is no line.
+		file[64] = pay(10, 20, 2)
+		file = invoices("A", file)
+	}
 	b.start(ledger.OK, "feb", 0, file...).send(ledger.OK, file...)
 	first, names := b.step.Index+1-uint64(len(file)), namesOf(file)
 	for _, skip := range []int{0, 3, 4, 65, 71, len(file) - 1, len(file), len(file) + 1} {

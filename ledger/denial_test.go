@@ -42,9 +42,11 @@ func TestACommandThatIsRefusedBeforeItIsJudgedEndsTheEarlierTriesOfItsReference(
 
 func TestALineThatDoesNotGetItsTurnEndsNoTry(t *testing.T) {
 	t.Parallel()
-	b, bill := newBank(t, nil), ref("R", pay(10, 20, 5))
-	b.try(ledger.Displaced, 0, ledger.RunLine{Run: 1, Turn: 1, Command: bill})
-	b.try(ledger.OK, 0, ledger.BeginRun{Batch: "may", Run: 1, Lines: 2, Compared: b.step.Index})
-	b.try(ledger.OutOfTurn, 0, ledger.RunLine{Run: 1, Turn: 2, Command: bill})
-	b.try(ledger.OK, -1, ledger.RunLine{Run: 1, Turn: 1, Command: bill})
+	underVersions5And6(t, func(t *testing.T, newBank bankMaker) {
+		b, bill := newBank(t, nil), ref("R", pay(10, 20, 5))
+		b.try(ledger.Displaced, 0, ledger.RunLine{Run: 1, Turn: 1, Command: bill})
+		b.try(ledger.OK, 0, ledger.BeginRun{Batch: "may", Run: 1, Lines: 2, Compared: b.step.Index})
+		b.try(ledger.OutOfTurn, 0, ledger.RunLine{Run: 1, Turn: 2, Command: bill})
+		b.try(ledger.OK, -1, ledger.RunLine{Run: 1, Turn: 1, Command: bill})
+	})
 }

@@ -80,11 +80,17 @@ func BenchmarkListing(b *testing.B) {
 
 func TestARevokedKeysIDThatIsDatedAheadHoldsUpNoRetry(t *testing.T) {
 	t.Parallel()
+	for _, row := range []string{`{"keys": [{}], "doubt": {"after": 1}}`, `{"keys": []}`} {
+		retryAfterADenial(t, row)
+	}
+}
+
+func retryAfterADenial(t *testing.T, row string) {
 	const now = 1_800_000_000_000
 	l := &log{Applier: state.NewApplier(ledger.New("mint"))}
 	l.amend(l.Facts().UpgradeTo(verify.SixthRules, 6, now, verify.Hash{1})...)
 	l.amend(state.BeginListing(), l.Facts().Get(verify.FactHolder, "ann").Set([]byte(`{"keys": [{}]}`)),
-		l.Facts().Get(verify.FactHolder, "ann+till").Set([]byte(`{"keys": [{}], "doubt": {"after": 1}}`)))
+		l.Facts().Get(verify.FactHolder, "ann+till").Set([]byte(row)))
 	for i, try := range []struct {
 		name  string
 		time  int64
@@ -94,7 +100,7 @@ func TestARevokedKeysIDThatIsDatedAheadHoldsUpNoRetry(t *testing.T) {
 		command := ledger.Referenced{Reference: ledger.Reference{Text: "R"}, Command: ledger.Open{Account: 7}, After: try.after}
 		e := verify.Entry{ID: verify.NewID(try.time, [10]byte{}), Kind: verify.KindCommand, Submitter: try.name, Command: command.Encode()}
 		if got := logtest.Must(ledger.ParseResult(verify.ResultOf(logtest.Must(l.Applier.Apply(uint64(10+i), e, verify.Hash{}))))).Code; got != try.want {
-			t.Fatalf("try %d is %v, want %v", i+1, got, try.want)
+			t.Fatalf("with the row %s, try %d is %v, want %v", row, i+1, got, try.want)
 		}
 	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It lasts only while a current node repeats it.
 
-**Test.** `TestOneNodesWordThatAnEntryIsOwedEndsNoStream` failed on e0dc65d7. It went with the code that read that claim: [a stream](../one-stream-of-movements.md) now judges a node by signed sizes alone.
+**Test.** `TestOneNodesWordThatAnEntryIsOwedEndsNoStream` failed on e0dc65d7. It went with the code that read that claim: [a stream](../one-stream-of-movements.md) now judges a node by signed sizes alone. `TestANodeIsLeftOnlyWhileItGoesOnOwingEntries` has both of its cases for that rule.
 
 **Cost.** None.

@@ -23,7 +23,7 @@ var (
 
 const payer = 2
 
-// bill is a line of the clerk's file. Each payee is owed one, so a payment too many shows in its count.
+// bill is a line of the clerk's file. Each has its own number as its reference, and a payee may be owed two that are otherwise equal.
 type bill struct {
 	payee     uint64
 	amount    int64
@@ -67,9 +67,19 @@ func (c *clerk) anyDate() time.Time {
 }
 
 func (c *clerk) addBill() {
-	payee := uint64(10 + len(c.file))
-	b := bill{payee, 1 + c.Int64N(9), fmt.Sprintf([]string{"%06d", "INV-%d"}[c.IntN(2)], payee), c.anyDate()}
-	c.file = slices.Insert(c.file, c.IntN(len(c.file)+1), b)
+	b := bill{payee: uint64(10 + len(c.file)), amount: 1 + c.Int64N(9), date: c.anyDate()}
+	for range 1 + c.IntN(4)/3 {
+		b.reference = fmt.Sprintf([]string{"%06d", "INV-%d"}[c.IntN(2)], 10+len(c.file))
+		c.file = slices.Insert(c.file, c.IntN(len(c.file)+1), b)
+	}
+}
+
+// paymentsOf finds a bill's by their references, however those are spoilt.
+func (c *clerk) paymentsOf(b bill) []booking {
+	return slices.DeleteFunc(slices.Clone(c.paid[b.payee]), func(p booking) bool {
+		_, reference := ledger.Unwrap(p.Command)
+		return strings.TrimLeft(reference.Text, "'0") != strings.TrimLeft(b.reference, "'0")
+	})
 }
 
 // faulty is one run's way to the ledger. Commands overtake each other, other things happen in between, and in the end it is killed.
@@ -150,7 +160,7 @@ func (c *clerk) send(name string, file []bill) {
 	}
 	for i, b := range file {
 		refused := slices.ContainsFunc(append(s.Refused, s.Unknown...), func(r Refusal) bool { return r.Line == i+2 })
-		if !refused && !slices.ContainsFunc(c.paid[b.payee], func(p booking) bool { return p.amount == b.amount }) {
+		if !refused && !slices.ContainsFunc(c.paymentsOf(b), func(p booking) bool { return p.amount == b.amount }) {
 			c.t.Errorf("%+v is called paid, and is not", b)
 		}
 	}
@@ -181,11 +191,14 @@ func (c *clerk) payByHand() {
 	if c.IntN(2) == 0 {
 		b.date = c.anyDate()
 	}
+	for _, p := range c.paymentsOf(b) { // By hand, another spelling is another reference.
+		_, booked := ledger.Unwrap(p.Command)
+		b.reference = booked.Text
+	}
 	c.apply(ledger.Referenced{Reference: ledger.Reference{Text: b.reference, Date: b.date}, Command: pay(payer, b.payee, b.amount)}.Encode())
 }
 
-// resave sends bills as a spreadsheet or an export spoils their references. A bill that is also edited or paid by hand under
-// the other spelling would be a further one, so only those lose their zeros that are paid as they stand.
+// resave sends bills, paid or not, as a spreadsheet or an export spoils their references.
 func (c *clerk) resave(bills []bill) {
 	bills = slices.Clone(bills)
 	spoil := []func(string) string{
@@ -194,13 +207,11 @@ func (c *clerk) resave(bills []bill) {
 		func(string) string { return "" },
 	}[c.IntN(3)]
 	for i, b := range bills {
-		asPaid := ledger.Referenced{Reference: ledger.Reference{Text: b.reference, Date: b.date}, Command: pay(payer, b.payee, b.amount)}
-		if paid := c.paid[b.payee]; len(paid) > 0 && ledger.LineName(paid[0].Command) == ledger.LineName(asPaid) {
-			bills[i].reference = spoil(b.reference)
+		if c.IntN(4) > 0 {
+			bills[i].reference, bills[i].date = spoil(b.reference), c.anyDate()
 		}
 	}
 	c.send(fmt.Sprint("resaved-", c.IntN(3)), bills)
-	c.late = nil // A successor may lose the payments that these lines would repeat.
 }
 
 func (c *clerk) act() {
@@ -260,7 +271,7 @@ func (c *clerk) close() {
 func (c *clerk) listUnpaid() {
 	left, err := c.job(c.batch(), rowsOf(c.file)).Unpaid(c.t.Context())
 	for place, b := range c.file {
-		paid, listed := c.paid[b.payee], slices.Contains(left, uint32(place))
+		paid, listed := c.paymentsOf(b), slices.Contains(left, uint32(place))
 		if err == nil && (!listed && len(paid) == 0 || listed && len(paid) > 0 && paid[0].batch == c.batch()) {
 			c.t.Errorf("%+v is listed as unpaid: %t, and was paid as %+v", b, listed, paid)
 		}
@@ -298,7 +309,7 @@ func tell(t *testing.T, seed uint64) {
 	}
 	c.finish()
 	for _, b := range c.file {
-		if paid := c.paid[b.payee]; len(paid) != 1 {
+		if paid := c.paymentsOf(b); len(paid) != 1 {
 			t.Errorf("%+v was paid as %+v", b, paid)
 		}
 	}

@@ -44,11 +44,26 @@ func TestAFullLaneGoesOnWhenItsWayGetsLonger(t *testing.T) {
 }
 
 func TestANoisyHostIsNotTakenForOverload(t *testing.T) {
-	c := newCluster(1, 300_000, 14*ms)
-	c.run(0.13, time.Second)
-	c.withhold(3)
-	if r := c.run(0.13, 20*time.Second); r.used < 0.129 {
-		t.Error(r)
+	for name, disturb := range map[string]func(*cluster){
+		"three that each lose a fifth of their time": func(c *cluster) { c.withhold(3) },
+		"one that stands still for up to 30 ms every few steps": func(c *cluster) {
+			var h host
+			for noise, at := rand.New(rand.NewPCG(1, 2)), c.now; at < c.now+time.Minute; at += ms {
+				if noise.IntN(8) == 0 {
+					from := at
+					at += time.Duration(noise.IntN(30)) * ms
+					h.pauses = append(h.pauses, [2]time.Duration{from, at})
+				}
+			}
+			c.hosts = []host{h, h} // It holds up the commands, and then their answers.
+		},
+	} {
+		c := newCluster(1, 300_000, 14*ms)
+		c.run(0.13, time.Second)
+		disturb(c)
+		if r := c.run(0.13, 20*time.Second); r.used < 0.129 {
+			t.Errorf("%s: %v", name, r)
+		}
 	}
 }
 

@@ -48,7 +48,8 @@ func (r *Rig) lookIn(ctx context.Context) {
 	}
 }
 
-// notaryAwaits reports that a notary which the schedule has rebooted records no vote, for a reason that has these words (R18).
+// notaryAwaits reports that a voter says that its notary records no vote, for a reason that has these words (R18).
+// The caller checks that the schedule has taken the awaited seat away. Whether the lease had to end is left to the operator's own tests.
 func (r *Rig) notaryAwaits(ctx context.Context, words string) bool {
 	return slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
 		if n == r.absent.Load() {

@@ -1,0 +1,54 @@
+# The fault tests that version 6 changed
+
+A fault test may be replaced only by one as strict. A model that wrote none of these changes checked them against 8b2565ed, in two ways.
+It read the diff behind each change that its author had listed. It then compared every function of the tests, the checker and the simulator at the two commits, and read what differed, to find what nobody had listed.
+Those are marked *unlisted*. The lab's load generator and network were left out, since they judge nothing.
+
+**Holds** means that the replacement is as strict. **Put back** means that it was not, and now is; the model that checked wrote those, and nobody has checked them in turn. **Narrower** means that a decision took something away for good.
+
+| Test | Why it was wrong | Verdict on its replacement |
+|---|---|---|
+| **Files** | | |
+| The model clerk, `TestACarelessClerkPaysEachBillOnce` | Its bills had no references, and it edited files within a batch. Both are now refused. | **Put back.** It had also lost equal bills to one payee, zeros dropped from unpaid bills, and the late commands of such a run. With them, 3,000 stories pass. Without the ledger's rule on zeros, the second story fails. |
+| The reader's tests of split cells, stray quotes and cut rows | They demanded the guessing that the total replaces. | **Put back.** About 50 of their files now run under the total that was meant. Three were paid: [reviewed-1](bugs/reviewed-1.md). The cut at every byte is back too. |
+| `TestATotalVouchesOnlyForAmounts`, and the row `100,102,12,00` | They demanded a last line end, and the refusal of a row whose other reading has no reference. | **Narrower.** Such a row pays rightly under another reference. The files' page states the limit for a cut. |
+| About 85 tests of comparisons, waivers, edits within a batch and files of versions 2 and 3; `factors-7.py`, `factors-8.py` | That code is gone, and their files are refused. | Holds. A close and a rival file are tested before each call of a sender, in `TestNoEarlierSenderPaysAfterACloseOrAnotherFile`. |
+| `TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce` | It edited a file within its batch. | Holds: the same sizes, faults, seed and balances. Any of three last senders may finish, since the double may now pay the bills. |
+| The tests of a denied line and a slow clock; `TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain`; the releases' files | A slow clock no longer displaces a line, and no file can be sent before the upgrade. | Holds. The next run must now pay. |
+| The checker's clerk | As the model clerk. | Holds. The judge only leaves closes out of the payments. |
+| **The ledger** | | |
+| The tests of batches that are pinned to version 5, and *unlisted,* the random office | Their lines have no references. | **Put back.** Version 6 had no test of turns, of the bound on open lines, of pages of booked lines, or of a restored node amid batches. All four now run under it, and pass. |
+| answers-2, scriveners-2-displaced, inventory-30 | Expected failures, now fixed. | Holds. They demand exact codes, and cover more versions and waits. |
+| scriveners-2-ahead | It wanted the owner's next try judged. A denial is now a refusal, which a retry must name. | Holds. The harm was a minute's wait, and the retry 1 ms later must be booked. A name with no key left, which only version 5's test had, is **put back**. |
+| porters-9, `TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` | Version 6 ends no hold by its index. | Holds. Raw posts by index are tried after the upgrade, and must pay nothing. |
+| `TestNoReleaseStartsANewCluster` | A release stopped at an unknown field before it saw the version. | **Put back.** With that excuse it would have passed without the version that it guards. It now removes the field, and demands the version's refusal. |
+| **Reads** | | |
+| porters-7, `TestAStreamOfManyAccountsYieldsBeforeItHasReadThemAll` | The bug was memory that grew with the backlog. The test's 3,000 movements are about 10 MB, so it also fails a stream with a fixed budget of 24 MB. **The original still fails.** | Tightened. Of 60,000 movements, 8b2565ed reads all and the stream 15,344. The bound was half of them, and is now twice the budget, 23,130. No test demands that a backlog under the budget is read in parts. |
+| readers-4, `TestAStreamGivesEachNodeATurnHoweverLongItsCallerTook` | The poller is gone. | Holds. The stream runs in the tail's loop, whose test has the same case. |
+| liars-3, `TestOneNodesWordThatAnEntryIsOwedEndsNoStream` | No code reads that claim now. | **Put back.** It had no replacement, and also tested a node that always owes. `TestANodeIsLeftOnlyWhileItGoesOnOwingEntries` has both cases. |
+| `TestAClientReadsOnlyItsOwn`, the checker's `privacy` | A payee may read the entry that paid it. | Holds. A third client is refused all, and a new test compares each entry that the payee can read with its history. |
+| The margin after two silences, a backup's pace, the horizon's limit, the full intake, the full id window | The merge had loosened them. | Holds. They are 8b2565ed's again. |
+| **Voters** | | |
+| inventory-38, `TestTwoClocksThatAreWrongAtAStartDoNotMoveLogTime` | It read the certificates' time. Entries are now dated by running time. | Holds: the same fault, and it checks dates and holds. |
+| `TestASessionWhoseLogMovesToASnapshotGoesOnAndAsksForTheIDs` | A voter with no state does not vote, so no log jumps under a core. | Holds. Four tests cover the new rule. |
+| `TestAWideGapIsFetchedFromSeveralSources`, three tests of the fetcher | Quicker sources now take more. | Holds: the same assertions, in simulated time. |
+| `TestALeaderThatKeepsPausingBrieflyKeepsTheLead` | Under rules 6 a faltering leader hands over, by design. | **Reversed under rules 6,** and unchanged before them. The new test demands exactly one handover, no hedge, and a bound on latency. |
+| *Unlisted:* `TestANoisyHostIsNotTakenForOverload` | It was not wrong. It moved to the new window's model, whose hosts stand still for a fifth of the time, not two thirds. | **Put back** beside the new case. It passes. |
+| The other tests of admission | The window is new. | Holds: the same bounds. The model's window is 24 MiB and a voter's 12, so its case of a million commands a second says nothing about a voter. |
+| **Notaries and keys** | | |
+| inventory-28, castellans-5, weavers-4, refused-7 | Expected failures, now fixed. | Holds, with more cases or assertions. |
+| wardens-1, and six tests that revoke with a seat away | They demanded exit 0 of a revocation that a seat lacks. | Holds. They demand exit 3, and all later checks stand. |
+| K22, stolen-keys-1, masons-2 | They are stated limits now. | **Narrower.** The first two test the limit's edge. `tally archive move` has its own test of a power cut. |
+| Test clusters have notaries by default | Real ones must. | Holds where it was read. No test that had notaries lost them, and those of resumes and successors run without, as before. A dozen of the others, whose case a notary might hide, were read. The disk-fault drill now runs only with notaries. |
+| **Storage** | | |
+| The tests that lose packs and roots | The archive now keeps the hashes apart, so losing a pack lost no hash. | Holds. They lose those too, with the same assertions. |
+| inventory-36, inventory-37, castellans-4 | Expected failures, now fixed. | Holds. With the archive's roots and a node's both gone, saving still waits for a give-up. |
+| `TestNoToolTakesABareMountPointForAVotersDisk`, the tests of a last copy | One demanded the bug, and the others' archives had no label. | Holds. They demand refusals. |
+| **The checker** | | |
+| Its operator, who now also resumes for a notary that was away | Such a notary asks both other seats, and a resume is the way out. | Holds, narrowly. It acts only while the schedule keeps a seat away or has destroyed its data. It takes the voter's word that the lease has ended, which its comment denied. `TestANotaryWhoseProcessRestartsAsksNobody` checks that instead. |
+| Its seed without notaries, now on loopback | `tally init` refuses such a cluster elsewhere. | **Narrower.** Voters without notaries meet lost packets only in a schedule that upgrades. |
+| `fitsIndex` | A learner that is cut off must answer under [a later certificate](a-later-certificate.md). | Holds. It has all of 8b2565ed's conditions, and two more. |
+| The rolling upgrade, now a phase of its own | Its one minute had to hold the rig's own pauses, and now the notaries' restarts too. | Holds. Each restart and each spell has a minute, under more faults and fewer excuses. The whole roll has no limit. |
+| **CI** | | |
+| The fuzzers, on fresh inputs | A gate must draw no new inputs. | **Narrower** in CI, which replays the corpus. The hunt draws fresh ones. |
+| The conformance suite's retries and expired ids | A retry names its refusal, and an id expires only by all three voters. | Holds. No release had this suite. |
