@@ -22,7 +22,7 @@ import (
 )
 
 func startCounting(t *testing.T, options testcluster.Options) *testcluster.Cluster {
-	t.Parallel()
+	testcluster.Parallel(t)
 	options.Machine, options.Args = counter.Name, []string{counter.Flag + "sound"}
 	return testcluster.Start(t, options)
 }

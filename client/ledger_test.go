@@ -31,7 +31,7 @@ type bank struct {
 func startBank(t *testing.T) bank { return startBankWith(t, testcluster.Options{}) }
 
 func startBankWith(t *testing.T, options testcluster.Options) bank {
-	t.Parallel()
+	testcluster.Parallel(t)
 	options.Clients = []string{"alice", "bob"}
 	c := testcluster.Start(t, options)
 	b := bank{c, t, c.Client("admin"), c.Client("alice"), c.Client("bob")}

@@ -25,7 +25,6 @@ import (
 	"tally/internal/net/pki"
 	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
-	"tally/internal/node/config"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -220,7 +219,7 @@ func (l *liar) serve(t *testing.T, c *testcluster.Cluster, name string) *liar {
 
 func (l *liar) serveAs(t *testing.T, c *testcluster.Cluster, as *testcluster.Node) *liar {
 	ctx := t.Context() // It serves for as long as the test runs. Each call has its own patience.
-	party := logtest.Must(logtest.Must(config.ReadNode(as.Dir)).Load())
+	party := as.Party()
 	node := party.Transport(nil)
 	web := node.HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
@@ -233,14 +232,14 @@ func (l *liar) serveAs(t *testing.T, c *testcluster.Cluster, as *testcluster.Nod
 	streams := connect.NewServer()
 	streams.Register(connect.Method{Handler: l.follow, Spec: connect.Spec{Procedure: tallyv1connect.LedgerServiceFollowProcedure, StreamType: connect.StreamTypeServer}})
 	connecthttp.Mount(mux, streams)
-	l.address = pkitest.Serve(t, node, mux)
+	l.address = pkitest.ServeOn(t, c.Listen(), node, mux)
 	return l
 }
 
 // startLiar returns a reader whose only node is a liar.
 func startLiar(t *testing.T, c *testcluster.Cluster, trust *client.Trust) (*liar, *client.Reader) {
 	l := new(liar).serve(t, c, "liar")
-	r := logtest.Must(client.NewReader(client.Config{Trust: trust, Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{l.address}}))
+	r := logtest.Must(client.NewReader(client.Config{Trust: trust, Credentials: c.ClientConfig("admin").Credentials, Nodes: []string{l.address}, Dial: c.Dial()}))
 	t.Cleanup(r.Close)
 	return l, r
 }

@@ -30,7 +30,7 @@ func readerAt(t *testing.T, c *testcluster.Cluster, user string, addresses ...st
 
 // withForgottenID starts a cluster that has saved a command, and no longer remembers its id.
 func withForgottenID(t *testing.T) (c *testcluster.Cluster, saved client.Command, first client.Receipt) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c = testcluster.Start(t, testcluster.Options{Horizon: time.Second})
 	admin := c.Client("admin")
 	c.Await(func() (err error) { // on a busy machine the first try may be too late

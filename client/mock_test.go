@@ -30,13 +30,17 @@ import (
 )
 
 func serveMock(t *testing.T, node *transport.Transport, handler tallyv1connect.LogServiceHandler) (address string) {
+	return pkitest.Serve(t, node, mockRoutes(t, node, handler))
+}
+
+func mockRoutes(t *testing.T, node *transport.Transport, handler tallyv1connect.LogServiceHandler) http.Handler {
 	rpc, mux := connect.NewServer(), http.NewServeMux()
 	tallyv1connect.RegisterLogServiceHandler(rpc, handler)
 	connecthttp.Mount(mux, rpc)
 	node.Handle(transport.Read, func(conn *transport.Conn) {
 		framedrpc.Serve(t.Context(), conn, rpc, func(string, []byte) bool { return false })
 	})
-	return pkitest.Serve(t, node, mux)
+	return mux
 }
 
 // relay is a learner that passes on a real node's answers, and changes them as its test says.
@@ -84,7 +88,7 @@ func behindRelay(t *testing.T, c *testcluster.Cluster, learner config.Party, r *
 	t.Cleanup(web.CloseIdleConnections)
 	r.upstream = tallyv1connect.NewLogServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+c.Voters[0].Address)))
 	settings := c.ClientConfig("admin")
-	settings.Nodes = []string{serveMock(t, node, r)}
+	settings.Nodes = []string{pkitest.ServeOn(t, c.Listen(), node, mockRoutes(t, node, r))}
 	for _, other := range others {
 		settings.Nodes = append(settings.Nodes, other.Address)
 	}
@@ -95,13 +99,13 @@ func behindRelay(t *testing.T, c *testcluster.Cluster, learner config.Party, r *
 
 // withOverdraft starts a cluster whose last command the ledger refused.
 func withOverdraft(t *testing.T) (_ *testcluster.Cluster, learner config.Party, refused client.Receipt) {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c := testcluster.Start(t, testcluster.Options{})
 	admin := c.Client("admin")
 	for _, command := range []ledger.Command{ledger.Open{Account: 1, Count: 2}, ledger.Transfer{From: 1, To: 2, Amount: 5}} {
 		refused = logtest.Must(admin.Submit(c.Context(), client.LedgerCommand(command, "")))
 	}
-	return c, logtest.Must(logtest.Must(config.ReadNode(c.AddNode("relay", pki.Learner).Dir)).Load()), refused
+	return c, c.AddNode("relay", pki.Learner).Party(), refused
 }
 
 func changeOutcome(change func(*verify.Outcome)) func(*tallyv1.TailResponse) {

@@ -25,7 +25,7 @@ import (
 // ledgerPoster posts plain JSON to a voter's LedgerService, with a new id in the place of ID.
 func ledgerPoster(t *testing.T, c *testcluster.Cluster) func(method, body string) string {
 	credentials := issue(t, c, "poster", pki.Client)
-	web := transport.New(transport.Config{Credentials: credentials, Cluster: c.Genesis.ID().String()}).HTTPClient()
+	web := transport.New(transport.Config{Credentials: credentials, Cluster: c.Genesis.ID().String(), Dial: c.Dial()}).HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
 	return func(method, body string) string {
 		t.Helper()

@@ -60,8 +60,8 @@ func (n *node) open(ctx context.Context) (err error) {
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, Clock: n.Clock, OneClock: n.OneClock,
 			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(), Searcher: n.runs, EarlyIDs: n.earlyIDs, Stages: &n.stages,
-			Follow: func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
-			Alarms: n.alarms, Logger: n.Logger,
+			Follow:       func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
+			RuntimeTimer: n.simulated(), Alarms: n.alarms, Logger: n.Logger,
 		}); err != nil {
 			return err
 		}

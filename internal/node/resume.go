@@ -28,6 +28,13 @@ func (n *node) keepMarks(ctx context.Context) error {
 	if n.voter != nil {
 		marks = append(marks, n.voter.Mark())
 	}
+	return n.keepTrue(ctx, marks)
+}
+
+func (n *node) keepTrue(ctx context.Context, marks []*mark.Mark) error {
+	if n.simulated() {
+		return mark.KeepMended(ctx, n.Logger, marks...)
+	}
 	return mark.Keep(ctx, n.Logger, marks...)
 }
 

@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// stopGrace is how long Stop waits before it kills.
-const stopGrace = 30 * time.Second
+// StopGrace is how long Stop waits before it kills.
+const StopGrace = 30 * time.Second
 
 // Process is a running or ended child.
 type Process struct {
@@ -72,9 +72,9 @@ func (p *Process) Stop() error {
 	select {
 	case <-p.done:
 		return p.Wait()
-	case <-time.After(stopGrace):
+	case <-time.After(StopGrace):
 		p.Signal(syscall.SIGKILL)
-		return errors.Join(fmt.Errorf("it did not stop within %s", stopGrace), p.Wait())
+		return errors.Join(fmt.Errorf("it did not stop within %s", StopGrace), p.Wait())
 	}
 }
 

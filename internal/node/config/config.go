@@ -24,6 +24,7 @@ import (
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
+	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
 	"tally/verify"
 )
@@ -50,6 +51,8 @@ type Access struct {
 	Credential string `json:"credential"`      // this party's TLS key and certificate
 	CA         string `json:"ca"`              // trusted authorities and their revocation lists
 	Proxy      string `json:"proxy,omitempty"` // socks5://host:port, for every outgoing connection
+
+	network tcp.Network // nil means the host's
 }
 
 const minMemory Size = 256 << 20
@@ -299,7 +302,7 @@ func ReadGenesis(path string) (verify.Genesis, error) {
 type Party struct {
 	Genesis     verify.Genesis
 	Credentials *pki.Credentials
-	Dial        transport.DialFunc // nil without a proxy
+	Dial        transport.DialFunc // nil for plain TCP
 	Keeper      *enrol.Keeper
 	Budget      budget.Node // a node's; a user has no limits
 }
@@ -312,7 +315,7 @@ func (a Access) Load() (p Party, err error) {
 	if p.Credentials, err = pki.Load(a.Credential, a.CA); err != nil {
 		return p, err
 	}
-	p.Dial, err = transport.Proxy(a.Proxy)
+	p.Dial, err = Dialer(a)
 	p.Keeper = &enrol.Keeper{Credentials: p.Credentials, Genesis: p.Genesis, Dial: p.Dial, Borrowed: p.Credentials.Identity().Roles.Has(pki.Server)}
 	p.Keeper.AskForListings() // A running node also looks in its own log.
 	return p, err

@@ -38,7 +38,7 @@ func start(t *testing.T) cluster {
 func startPlain(t *testing.T) cluster { return startWith(t, testcluster.Options{}) }
 
 func startWith(t *testing.T, options testcluster.Options) cluster {
-	t.Parallel()
+	testcluster.Parallel(t)
 	c := cluster{testcluster.Start(t, options), t, t.TempDir()}
 	c.RootDir = c.bank
 	for _, file := range []string{pki.AuthorityFile, pki.CAFile, pki.CertificatesFile, config.GenesisFile} {
@@ -95,7 +95,7 @@ func (c cluster) clientOf(folder string) *client.Client {
 	testkit.Must(c.t, err)
 	trust, err := client.NewTrust(c.Genesis)
 	testkit.Must(c.t, err)
-	made, err := client.New(client.Config{Trust: trust, Credentials: credentials})
+	made, err := client.New(client.Config{Trust: trust, Credentials: credentials, Dial: c.Dial()})
 	testkit.Must(c.t, err)
 	c.t.Cleanup(made.Close)
 	return made

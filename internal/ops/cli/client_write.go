@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/signal"
 	"syscall"
 	"time"
 
@@ -173,7 +172,7 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	// A hang-up or a closed pipe must not end the process between sending and reporting. The timeout still does.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
+	a.outlive(syscall.SIGHUP, syscall.SIGPIPE)
 	if f.id == "" {
 		a.announce(c.ID.String())
 	}

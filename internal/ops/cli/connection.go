@@ -81,7 +81,7 @@ func (a *app) connection() (connection, error) {
 	if err != nil {
 		return connection{}, err
 	}
-	c, err := loadConnection(path)
+	c, err := a.loadConnection(path)
 	if err == nil && c.Keeper.ClaimStale() {
 		c.Keeper.RefreshBriefly()
 	} else if _, missing := os.Stat(path); err != nil && missing != nil {
@@ -90,10 +90,11 @@ func (a *app) connection() (connection, error) {
 	return c, err
 }
 
-func loadConnection(path string) (c connection, err error) {
+func (a *app) loadConnection(path string) (c connection, err error) {
 	if c.Settings, err = config.ReadConnection(path); err != nil {
 		return c, fmt.Errorf("connection settings: %w", err)
 	}
+	config.SetNetwork(&c.Settings.Access, a.program.Network)
 	if c.Party, err = c.Settings.Load(); err == nil {
 		c.Keeper.Seeds = slices.Concat(c.Settings.Voters, c.Settings.Learners)
 	}
@@ -129,7 +130,7 @@ func (a *app) use(save bool) error {
 	if path, err = filepath.Abs(path); err != nil {
 		return err
 	}
-	c, err := loadConnection(path)
+	c, err := a.loadConnection(path)
 	if err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (a *app) dev(ctx context.Context, options devOptions) (err error) {
 	if report.Nodes, err = dev.Nodes(options.dir); err != nil {
 		return err
 	}
-	c, err := loadConnection(report.Connection)
+	c, err := a.loadConnection(report.Connection)
 	if err != nil {
 		return err
 	}

@@ -159,6 +159,7 @@ func (a *app) readToken(text string) (enrol.Token, error) {
 func (a *app) join(ctx context.Context, token enrol.Token, folder string, joiner site.Joiner) error {
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
+	joiner.Network = a.program.Network
 	id, err := site.Join(ctx, token, folder, joiner)
 	if err != nil && ctx.Err() != nil {
 		return withExit(exitUnavailable, err)

@@ -86,6 +86,7 @@ func (a *app) healthTarget(check healthCheck) (c connection, address string, err
 		return c, "", err
 	}
 	node.Proxy = "" // the node is on this host
+	config.SetNetwork(&node.Access, a.program.Network)
 	c.Party, err = node.Load()
 	return c, cmp.Or(check.address, node.Local()), err
 }

@@ -122,9 +122,10 @@ func override(settings, given *pflag.FlagSet) (err error) {
 
 // runNode notes in the usual data folder where the node runs, but only once its start is not refused.
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, usual string, options nodeOptions) error {
+	config.SetNetwork(&settings.Access, a.program.Network)
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
-		Logger: a.logger(options.verbose), OwnsProcess: true, OneClock: options.oneClock,
+		Logger: a.logger(options.verbose), OwnsProcess: a.program.Network == nil, OneClock: options.oneClock,
 	}
 	c.Accepted = func() { noteStart(c.Logger, usual, settings) }
 	if err := options.lab.apply(&c); err != nil {
@@ -132,6 +133,9 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	}
 	if runtime.GOOS != "linux" {
 		return errors.New("a node runs only on Linux; this build is for clients, operators and auditors")
+	}
+	if !c.OwnsProcess {
+		return node.Run(ctx, c)
 	}
 	limits, err := settings.Limits()
 	if err != nil {

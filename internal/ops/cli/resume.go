@@ -135,7 +135,7 @@ func (a *app) enrol(cluster verify.ClusterID, id pki.Identity, address string) {
 	if err != nil || !id.Roles.Has(pki.Learner) {
 		return
 	}
-	if c, err := loadConnection(path); err == nil && c.Genesis.ID() == cluster {
+	if c, err := a.loadConnection(path); err == nil && c.Genesis.ID() == cluster {
 		folder, _ := a.folder()                     // It was just found.
 		_ = folder.Enrol(cluster, id.Name, address) // as for sight
 	}

@@ -110,6 +110,13 @@ func (p Program) Main(ctx context.Context, args []string, stdin io.Reader, stdou
 	return exit.code
 }
 
+// outlive keeps these signals from ending the process.
+func (a *app) outlive(signals ...os.Signal) {
+	if a.program.Network == nil {
+		signal.Notify(make(chan os.Signal, 1), signals...)
+	}
+}
+
 // beforeRun calls f when a command's own code starts. Errors before that are the command line's.
 func beforeRun(command *cobra.Command, f func()) {
 	if run := command.RunE; run != nil {

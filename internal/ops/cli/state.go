@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/net/tcp"
 	"tally/internal/node"
 	"tally/internal/node/config"
 	"tally/ledger"
@@ -19,9 +20,10 @@ import (
 type Program struct {
 	MachineName string
 	Machine     machine.Factory
+	Network     tcp.Network // for nodes, connection settings and join; nil means the host's
 }
 
-var ledgerProgram = Program{ledger.Name, ledger.Factory}
+var ledgerProgram = Program{MachineName: ledger.Name, Machine: ledger.Factory}
 
 func (a *app) stateCommand() *cobra.Command {
 	var path, from, data string

@@ -132,7 +132,7 @@ func (a *app) asIssuer(flags convertFlags, use func(*client.Client) error) error
 	own, err := a.connection()
 	issuer := own
 	if err == nil && flags.issuer != "" {
-		issuer, err = loadConnection(flags.issuer)
+		issuer, err = a.loadConnection(flags.issuer)
 	}
 	if err != nil {
 		return err

@@ -17,7 +17,7 @@ import (
 	"tally/internal/base/jsonfile"
 	"tally/internal/net/enrol"
 	"tally/internal/net/pki"
-	"tally/internal/net/transport"
+	"tally/internal/net/tcp"
 	"tally/internal/node/config"
 )
 
@@ -27,8 +27,9 @@ const pendingKeyFile = "joining.key"
 // Joiner is what a newcomer says of its own host.
 type Joiner struct {
 	Proxy    string
-	Listen   string   // a node's
-	Learners []string // where a user's reads go
+	Listen   string      // a node's
+	Learners []string    // where a user's reads go
+	Network  tcp.Network // nil means the host's
 }
 
 // Join spends a token on a key that it makes, and writes the folder of the new node or user.
@@ -39,7 +40,9 @@ func Join(ctx context.Context, token enrol.Token, folder string, joiner Joiner) 
 	if old, err := config.ReadGenesis(filepath.Join(folder, config.GenesisFile)); err == nil && old.ID() != token.Cluster {
 		return pki.Identity{}, fmt.Errorf("%s belongs to cluster %s, and the token to %s", folder, old.ID(), token.Cluster)
 	}
-	dial, err := transport.Proxy(joiner.Proxy)
+	access := config.Access{Proxy: joiner.Proxy}
+	config.SetNetwork(&access, joiner.Network)
+	dial, err := config.Dialer(access)
 	if err != nil {
 		return pki.Identity{}, err
 	}

@@ -70,6 +70,11 @@ func Serve(t testing.TB, node *transport.Transport, web http.Handler) string {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return ServeOn(t, listener, node, web)
+}
+
+// ServeOn is Serve on a listener of the test's.
+func ServeOn(t testing.TB, listener net.Listener, node *transport.Transport, web http.Handler) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	go func() { done <- node.Serve(ctx, listener, web) }()

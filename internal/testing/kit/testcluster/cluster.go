@@ -1,4 +1,5 @@
 // Package testcluster starts real clusters for tests: a process for each node, with TLS, sockets and disks.
+// Inside [Simulate] the nodes share the test's process instead, with a simulated clock and network.
 //
 // Nothing is built. A test binary that imports this package acts as the tally command when it is started
 // under that name, so the nodes run the code under test, with the race detector if the test has it.
@@ -27,17 +28,25 @@ import (
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 	"tally/internal/testing/kit/counter"
+	"tally/internal/testing/kit/memnet"
+	"tally/ledger"
 	"tally/verify"
 )
 
 func init() {
 	if filepath.Base(os.Args[0]) == "tally" {
-		if build, rest, found := counter.FromArguments(os.Args); found {
-			os.Args = rest
-			os.Exit(cli.Program{MachineName: counter.Name, Machine: build.Factory}.Process())
-		}
-		os.Exit(cli.Process())
+		var program cli.Program
+		program, os.Args = programFor(os.Args)
+		os.Exit(program.Process())
 	}
+}
+
+// programFor returns the program that a command line asks for, and the arguments that are left for it.
+func programFor(args []string) (cli.Program, []string) {
+	if build, rest, found := counter.FromArguments(args); found {
+		return cli.Program{MachineName: counter.Name, Machine: build.Factory}, rest
+	}
+	return cli.Program{MachineName: ledger.Name, Machine: ledger.Factory}, args
 }
 
 // Patience bounds every wait. It is long, so that only a real stall fails a test on a busy machine.
@@ -81,6 +90,7 @@ type Cluster struct {
 	markDir string
 	args    []string
 	nodes   map[string]*Node
+	network *memnet.Network // nil outside Simulate
 
 	unattended bool
 	begun      verify.ClusterID // the newest cluster whose first start has had its operator
@@ -102,8 +112,11 @@ func Start(t testing.TB, options Options) *Cluster {
 // New makes a cluster and starts nothing. It waits while too many tests have one.
 func New(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	awaitPlace(t)
-	c := &Cluster{Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
+	network := networkOf(t)
+	if network == nil {
+		awaitPlace(t)
+	}
+	c := &Cluster{network: network, Dir: t.TempDir(), t: t, host: Loopback(), markDir: MemoryDir(t), args: options.Args, unattended: options.Unattended, nodes: map[string]*Node{}}
 	plan := site.Plan{Clients: options.Clients, Horizon: options.Horizon, Machine: options.Machine, Nonce: options.nonce()}
 	for _, name := range []string{"a", "b", "c"} {
 		n := c.newNode(name, pki.Voter)
@@ -247,9 +260,9 @@ func (c *Cluster) UserDir(user string) string { return site.UserDir(c.Dir, user)
 // Party loads a user's folder.
 func (c *Cluster) Party(user string) (config.Connection, config.Party) {
 	c.t.Helper()
-	settings, party, err := site.LoadUser(c.Dir, user)
+	settings, err := config.ReadConnection(c.UserDir(user))
 	c.must(err)
-	return settings, party
+	return settings, c.load(settings.Access)
 }
 
 // ClientConfig describes a user who reads from the nodes given, or else from the learners, or else the voters.
@@ -264,7 +277,7 @@ func (c *Cluster) ClientConfig(user string, readFrom ...*Node) client.Config {
 	for _, n := range readFrom {
 		settings.Learners = append(settings.Learners, n.Address)
 	}
-	return client.Config{Trust: trust, Credentials: party.Credentials, Nodes: settings.Learners}
+	return client.Config{Trust: trust, Credentials: party.Credentials, Nodes: settings.Learners, Dial: party.Dial}
 }
 
 // Client returns a client of ClientConfig, which is closed when the test ends.
@@ -299,7 +312,8 @@ type Output struct {
 func (c *Cluster) Run(args ...string) Output {
 	var stdout, stderr bytes.Buffer
 	args = append([]string{"--connection", c.UserDir(site.Admin), "--timeout", Patience.String()}, args...)
-	code := cli.Main(c.t.Context(), args, strings.NewReader(""), &stdout, &stderr)
+	program := cli.Program{MachineName: ledger.Name, Machine: ledger.Factory, Network: c.newHost()}
+	code := program.Main(c.t.Context(), args, strings.NewReader(""), &stdout, &stderr)
 	return Output{stdout.String(), stderr.String(), code}
 }
 

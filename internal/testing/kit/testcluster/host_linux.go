@@ -14,6 +14,7 @@ import (
 func (n *Node) StartUnder(bash string, stderr *os.File, args ...string) *exec.Cmd {
 	c := n.cluster
 	c.t.Helper()
+	c.needProcesses()
 	self, err := os.Executable()
 	c.must(err)
 	script := []string{"-c", bash + "\n" + `exec -a tally "$0" "$@"`, self}

@@ -30,8 +30,22 @@ type Node struct {
 	cluster *Cluster
 	// firstNotary is the notary that a first voter was made with.
 	firstNotary *Node
-	process     *child.Process // nil while it is meant to be down
-	logged      int            // the log's length when that process was started
+	process     process // nil while it is meant to be down
+	logged      int     // the log's length when that process was started
+}
+
+// process is one run of a node: a [child.Process], or inside Simulate a [guest].
+type process interface {
+	Done() <-chan struct{}
+	Wait() error
+	Stop() error
+}
+
+// child returns the node's real process, and fails the test if it has none.
+func (n *Node) child() *child.Process {
+	n.cluster.t.Helper()
+	n.cluster.needProcesses()
+	return n.process.(*child.Process)
 }
 
 func (n *Node) logPath() string { return filepath.Join(n.Dir, "node.log") }
@@ -53,12 +67,20 @@ func (n *Node) Start(args ...string) {
 	if notary := n.firstNotary; notary != nil && notary.process == nil && notary.Log() == "" {
 		notary.Start()
 	}
-	var err error
 	args = append(n.commandLine(), args...)
 	n.logged = len(n.Log())
-	n.process, err = child.Start(n.logPath(), args...)
+	started, err := n.launch(args)
 	n.cluster.must(err)
+	n.process = started
 	n.cluster.attendFirstStart()
+}
+
+func (n *Node) launch(args []string) (process, error) {
+	if n.cluster.network == nil || n.userDir != "" {
+		n.cluster.needProcesses()
+		return child.Start(n.logPath(), args...)
+	}
+	return startGuest(n.cluster.network.Host(), n.logPath(), args)
 }
 
 // AwaitReady waits until a voter votes, or a learner serves.
@@ -103,7 +125,7 @@ func (n *Node) stop() error {
 
 // Kill ends the node with SIGKILL.
 func (n *Node) Kill() {
-	n.process.Signal(syscall.SIGKILL)
+	n.child().Signal(syscall.SIGKILL)
 	_ = n.Wait()
 }
 
@@ -127,11 +149,11 @@ func (n *Node) AwaitVacant() {
 }
 
 // PID is the id of the node's running process.
-func (n *Node) PID() int { return n.process.PID() }
+func (n *Node) PID() int { return n.child().PID() }
 
 // Pause freezes the node, and returns once it is frozen.
 func (n *Node) Pause() {
-	n.process.Signal(syscall.SIGSTOP)
+	n.child().Signal(syscall.SIGSTOP)
 	AwaitFrozen(n.PID())
 }
 
@@ -153,7 +175,7 @@ func frozen(pid int) bool {
 var awake = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
 
 // Resume undoes Pause.
-func (n *Node) Resume() { n.process.Signal(syscall.SIGCONT) }
+func (n *Node) Resume() { n.child().Signal(syscall.SIGCONT) }
 
 // LoseMark deletes a stopped node's continuity marks, as a reboot does.
 func (n *Node) LoseMark() { n.cluster.must(os.RemoveAll(n.MarkDir)) }
