@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
 )
 
 // maxObject is more than any part or run has.
@@ -57,7 +58,20 @@ func (m *Move) Run(ctx context.Context) (Moved, error) {
 		return Moved{}, errors.New("nothing is ever deleted in a bucket; add --keep, and empty the old bucket yourself")
 	}
 	token, begun, err := m.begin(ctx)
-	if err == nil && !begun {
+	if err != nil {
+		return Moved{}, err
+	}
+	for _, place := range m.changes() {
+		unlock, err := bucket.Lock(place.objects, place.origin.String()+"/.moving")
+		if errors.Is(err, disk.ErrLocked) {
+			err = fmt.Errorf("another tally archive move is running; wait for it, or stop it: %w", err)
+		}
+		if err != nil {
+			return Moved{}, err
+		}
+		defer unlock()
+	}
+	if !begun {
 		err = m.copyAll(ctx)
 	}
 	if err != nil || m.Keep || len(m.done.Differing) > 0 && !begun {
@@ -74,6 +88,14 @@ func (m *Move) Run(ctx context.Context) (Moved, error) {
 		return m.done, err
 	}
 	return m.done, m.listLeft(ctx)
+}
+
+// changes lists the places that no other move may use meanwhile. One in the other direction would delete the copies that this one has read.
+func (m *Move) changes() []*Archive {
+	if m.Keep {
+		return []*Archive{m.To}
+	}
+	return []*Archive{m.From, m.To}
 }
 
 func (a *Archive) movedName() string { return a.origin.String() + "/moved" }

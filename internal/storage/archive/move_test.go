@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
+	"tally/internal/storage/disk"
 	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -172,4 +174,37 @@ func TestAnArchiveMovesIntoABucketAndIsCopiedOutOfIt(t *testing.T) {
 	if len(objectsIn(t, from)) > 0 || !maps.EqualFunc(objectsIn(t, back), want, bytes.Equal) {
 		t.Errorf("%d objects are left, and %d of %d have come back", len(objectsIn(t, from)), len(objectsIn(t, back)), len(want))
 	}
+}
+
+// Each of two such moves would delete an object just after it had read the copy that the other deletes.
+func TestNoMoveRunsBesideOneInTheOtherDirection(t *testing.T) {
+	t.Parallel()
+	from, to := oldPlace(t), t.TempDir()
+	want := objectsIn(t, from)
+	var back error
+	var once sync.Once
+	_, err := (&archive.Move{From: openAt(from), To: openAt(to), Progress: func(int64) {
+		if openAt(from).Identify(t.Context()) != nil { // It has read a copy, and is about to delete the original.
+			once.Do(func() { _, back = move(t.Context(), to, from, false) })
+		}
+	}}).Run(t.Context())
+	got := objectsIn(t, to)
+	if maps.Copy(got, objectsIn(t, from)); !maps.EqualFunc(got, want, bytes.Equal) {
+		t.Fatalf("the two places have %d of %d objects", len(got), len(want))
+	}
+	testkit.Must(t, err)
+	testkit.WantError(t, back, disk.ErrLocked)
+	wantMoved(t, to, from, want)
+}
+
+func TestAMoveDeletesWhatAKilledWriterLeftUnfinishedAndNoOtherHiddenFile(t *testing.T) {
+	t.Parallel()
+	from, to := oldPlace(t), t.TempDir()
+	group := logtest.Must(filepath.Glob(from + "/*/packs/*"))[0]
+	kept := filepath.Join(group, ".unreadable-1")
+	testkit.Must(t, errors.Join(os.WriteFile(filepath.Join(group, ".unfinished-1"), nil, 0o600), os.WriteFile(kept, nil, 0o600)))
+	if m, err := move(t.Context(), from, to, false); err != nil || len(m.Left) != 1 || os.Remove(kept) != nil {
+		t.Fatalf("with an object that was unreadable: %+v, %v", m, err)
+	}
+	wantMoved(t, from, to, objectsIn(t, to))
 }

@@ -7,6 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
+
+	"tally/internal/storage/disk"
 )
 
 // folderOf gives the folder that a bucket is, if it is one.
@@ -19,13 +22,36 @@ func folderOf(b Bucket) (*detached, folder, bool) {
 	return d, f, local
 }
 
-// Remove durably deletes an object of a folder, or an empty folder within it. It is only for an archive that is being moved.
+// Lock keeps others from taking a folder's lock of that name until unlock, or until the process ends. A server needs none, since nothing is deleted there.
+func Lock(b Bucket, name string) (unlock func(), _ error) {
+	_, f, local := folderOf(b)
+	if !local {
+		return func() {}, nil
+	}
+	lock, err := disk.OS{}.Lock(f.path(name))
+	if err != nil {
+		return nil, err
+	}
+	if file, err := os.Open(f.path(name)); err == nil {
+		f.handOver(file, path.Dir(name))
+		_ = file.Close() // It was only read.
+	}
+	return func() { _ = lock.Close() }, nil // The file holds nothing.
+}
+
+// Remove durably deletes an object of a folder, or a folder within it that holds only unfinished files. It is only for an archive that is being moved.
 func Remove(ctx context.Context, b Bucket, name string) error {
 	d, f, local := folderOf(b)
 	if !local {
 		return errors.New("nothing is deleted on a server")
 	}
 	_, err := detach(ctx, d, func(context.Context) (any, error) {
+		files, _ := os.ReadDir(f.path(name)) // An object has none.
+		for _, file := range files {
+			if strings.HasPrefix(file.Name(), unfinished) { // A writer that still runs then fails, and keeps what it was saving.
+				_ = os.Remove(f.path(path.Join(name, file.Name()))) // Otherwise the folder stays.
+			}
+		}
 		if err := os.Remove(f.path(name)); errors.Is(err, fs.ErrNotExist) {
 			return nil, f.checkRoot()
 		} else if err != nil {
