@@ -14,7 +14,7 @@ import (
 // A batch is a file of commands under a name that its owner chose. It is sent in runs: a [BeginRun], and then a
 // [RunLine] for each line that the batch has not booked yet. To find those, a sender lists the booked lines with
 // [BookedLinesQuery] and takes one line out of its file for each. No read is trusted, since the ledger begins a run
-// only for the right chain. docs/ledger.md has the rules.
+// only for the right chain. docs/ledger-formats.md has the rules.
 
 // BeginRun begins a run of a batch, and displaces any earlier run. From version 6 on a batch takes
 // no other file, and no run after a [CloseBatch]; and each of its lines needs a reference.
@@ -22,7 +22,7 @@ type BeginRun struct {
 	// Batch is 1 to [MaxReference] bytes of text.
 	Batch string
 	// Run is a random number, other than zero, that the run's lines carry. A BeginRun that is sent twice changes nothing.
-	// With zero, and Asked, it only ends a run of another file, whose moving chain could not be matched.
+	// Under version 5 a zero, with Asked, only ends a run of another file, whose moving chain could not be matched.
 	Run uint64
 	// Paid is the [Chain] of every line that the batch has booked, in the order of booking, or the run is [BatchChanged].
 	// Compute it from the file's own lines, so that it shows that the file still holds them all.
@@ -37,10 +37,10 @@ type BeginRun struct {
 	Waived uint64
 	// Compared is an index. The sender has compared the run's lines with every payment below it that is not waived:
 	// by an [OverlapQuery], and in histories up to the [BatchState.Forgotten] that it read after that.
-	// The run is [TooOld] if the ledger lacks the note of a later payment, or [Denied] if it then has neither this nor Asked. This and Asked need version 5.
+	// Before version 6 the run is [TooOld] if the ledger lacks the note of a later payment, or [Denied] if it then has neither this nor Asked. This and Asked need version 5.
 	Compared uint64
 	// Asked is the index of a barrier from when the user asked for the run, or zero for now.
-	// The run is [Displaced] if the batch has been closed since, or a sender of another file was started later.
+	// Under version 5 the run is [Displaced] if the batch has been closed since, or a sender of another file was started later.
 	Asked uint64
 }
 

@@ -22,7 +22,7 @@ type BatchState struct {
 	Waived               uint64
 	// Forgotten is the newest entry among the owner's payments that the ledger can no longer compare with a line, or zero.
 	// In a ledger that had accounts before version 4, it is at least the entry that began that.
-	// Unless this is below Waived or [BeginRun.Compared], a run is [Displaced], and one that would begin with lines is [TooOld].
+	// Before version 6, unless this is below Waived or [BeginRun.Compared], a run is [Displaced], and one that would begin with lines is [TooOld].
 	Forgotten uint64
 	// Twin is the entry that began the newest other batch which has booked lines of the file that was asked about, or zero.
 	// A run with lines is an [Overlap] unless this is zero or below Waived.

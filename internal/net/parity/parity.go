@@ -12,9 +12,6 @@ import "github.com/klauspost/reedsolomon"
 // Overhead is how much longer a repair is than its longest symbol. Those bytes code the symbols' lengths.
 const Overhead = 2
 
-// MaxSymbol is the length of the longest symbol.
-const MaxSymbol = 1<<16 - 1
-
 // Symbol is a symbol's bytes. They are in two parts so that they may lie in a ring.
 type Symbol struct{ Head, Tail []byte }
 

@@ -1452,7 +1452,7 @@ func (x *RangeCommand) GetOwner() string {
 type BeginRunCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	// A random number. With zero, and asked, the command only ends a run of another file.
+	// A random number. Under version 5 of the ledger a zero, with asked, only ends a run of another file.
 	Run uint64 `protobuf:"varint,2,opt,name=run,proto3" json:"run,omitempty"`
 	// The chain of the lines that the batch has booked.
 	Paid []byte `protobuf:"bytes,3,opt,name=paid,proto3" json:"paid,omitempty"`
@@ -1464,7 +1464,7 @@ type BeginRunCommand struct {
 	Waived uint64 `protobuf:"varint,6,opt,name=waived,proto3" json:"waived,omitempty"`
 	// The sender has compared the run's lines with every payment below this index.
 	Compared uint64 `protobuf:"varint,7,opt,name=compared,proto3" json:"compared,omitempty"`
-	// The index of a barrier from when the user asked for the run, or zero for now. A later stop or correction wins.
+	// The index of a barrier from when the user asked for the run, or zero for now. Under version 5 a later stop or correction wins.
 	Asked         uint64 `protobuf:"varint,8,opt,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
