@@ -227,3 +227,4 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
 | [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |
+| [fault-tests-of-version-6](fault-tests-of-version-6.md) | Each fault test that version 6 changed, and whether it is as strict | |
