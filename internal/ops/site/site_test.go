@@ -17,7 +17,7 @@ import (
 
 func newSite(t *testing.T) *Site {
 	dir := t.TempDir()
-	_, err := Init(dir, Plan{Voters: []Node{{"a", "h:1"}, {"b", "h:2"}, {"c", "h:3"}}, Issuer: "treasury"})
+	_, err := Init(dir, Plan{Voters: []Node{{"a", "localhost:1"}, {"b", "localhost:2"}, {"c", "localhost:3"}}, Issuer: "treasury"})
 	testkit.Must(t, err)
 	s, err := Open(dir)
 	testkit.Must(t, err)
@@ -45,8 +45,8 @@ func TestAFolderWorksWhereverItIsMoved(t *testing.T) {
 func TestUsersFoldersFollowTheNodesAndTheCA(t *testing.T) {
 	s := newSite(t)
 	for _, holder := range []Holder{
-		{Identity: pki.Identity{Name: "b2", Roles: pki.Voter}, Address: "h:4"},
-		{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "h:5"},
+		{Identity: pki.Identity{Name: "b2", Roles: pki.Voter}, Address: "localhost:4"},
+		{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "localhost:5"},
 	} {
 		_, err := s.Issue(holder)
 		testkit.Must(t, err)
@@ -55,7 +55,7 @@ func TestUsersFoldersFollowTheNodesAndTheCA(t *testing.T) {
 	testkit.Must(t, err)
 	settings, err := config.ReadConnection(UserDir(s.dir, Admin))
 	testkit.Must(t, err)
-	if !slices.Equal(settings.Voters, []string{"h:1", "h:3", "h:4"}) || !slices.Equal(settings.Learners, []string{"h:5"}) {
+	if !slices.Equal(settings.Voters, []string{"localhost:1", "localhost:3", "localhost:4"}) || !slices.Equal(settings.Learners, []string{"localhost:5"}) {
 		t.Errorf("got %+v", settings)
 	}
 	theirs, _ := os.ReadFile(settings.CA)
@@ -86,12 +86,12 @@ func TestARevokedNamesAccountsGoOnlyToTheSameHolder(t *testing.T) {
 
 func TestRevokingAVoterKeepsTheAddressOfItsSuccessorOnTheSameHost(t *testing.T) {
 	s := newSite(t)
-	_, err := s.Issue(Holder{Identity: pki.Identity{Name: "b2", Roles: pki.Voter}, Address: "h:2"})
+	_, err := s.Issue(Holder{Identity: pki.Identity{Name: "b2", Roles: pki.Voter}, Address: "localhost:2"})
 	testkit.Must(t, err)
 	_, err = s.Revoke("b")
 	testkit.Must(t, err)
 	settings, err := config.ReadConnection(UserDir(s.dir, Admin))
-	if err != nil || !slices.Contains(settings.Voters, "h:2") {
+	if err != nil || !slices.Contains(settings.Voters, "localhost:2") {
 		t.Errorf("got %v, %v", settings.Voters, err)
 	}
 }
@@ -112,7 +112,7 @@ func TestNothingIsSignedByAClockOverADayAheadOfTheVoters(t *testing.T) {
 
 func TestAnIssueThatCannotWriteAFileCanBeRunAgain(t *testing.T) {
 	for _, file := range []string{"nodes/branch/" + config.CredentialFile, "users/admin/" + config.ConnectionFile} {
-		s, holder := newSite(t), Holder{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "h:5"}
+		s, holder := newSite(t), Holder{Identity: pki.Identity{Name: "branch", Roles: pki.Learner}, Address: "localhost:5"}
 		// A link to so long a name leaves no room for a temporary one.
 		path := filepath.Join(s.dir, file)
 		long := filepath.Join(filepath.Dir(path), strings.Repeat("x", 250))
