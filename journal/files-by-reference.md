@@ -40,7 +40,7 @@ The typist uses five amounts, so that totals agree by chance. It found five hole
 Slips in several rows can also cancel out. That is checked up to six readings; with more, some always would. Of its honest files 1.8% are refused, since they are written exactly as a careless one is.
 
 About one careless file in 1,500 is cut inside its last reference, and taken. Its payment is right. It equals a whole file with no last line end, which spreadsheets write.
-At one of those seeds a split memo and a cut together moved another cell into that place, with the same effect.
+At one of those seeds a split memo and a cut together moved another cell into that place, with the same effect. [No rule can end that](testing-files.md#a-cut-in-the-last-reference).
 
 Since a reference and a total are required, a column of remarks and an amount such as `1.2345E+03` are safe to take. Other unknown columns may be a currency, and stay refused.
 So does a reference with decomposed accents: to compose it would respell one that an earlier release has booked.
