@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -35,6 +36,7 @@ type rollCall struct {
 	server      *remote.Server
 	memberships *enrol.Memberships
 	warning     sync.Mutex // held to write that file
+	hints       []string   // where the voters said, in the last roll call, that they are
 }
 
 // openMarks lets the lease outlast a restart of the process. Without a mark, each restart costs a roll call.
@@ -92,25 +94,55 @@ func (r *rollCall) run(ctx context.Context) {
 // It asks that voter too, but only for handovers.
 func (r *rollCall) askSeats(ctx context.Context, web *http.Client) error {
 	known, own := r.memberships.History(), r.server.Voters()
+	seats := known.Membership().Seats
+	unlisted := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.hints, r.Settings.Peers)))), func(address string) bool {
+		return slices.ContainsFunc(seats[:], func(seat verify.Seat) bool { return seat.Address == address })
+	})
 	var failures [verify.Seats]error
+	var hints [verify.Seats][]string
 	var asking sync.WaitGroup
-	for i, seat := range known.Membership().Seats {
+	for i, seat := range seats {
 		asking.Go(func() {
-			if err := r.askSeat(ctx, web, seat, known); err != nil && !slices.Contains(own, seat.Identity) {
+			answer, err := askSeat(ctx, web, seat, unlisted, known.Membership().Epoch)
+			if err == nil {
+				hints[i], err = answer.GetPeers(), r.weigh(answer, known)
+			}
+			if err != nil && !slices.Contains(own, seat.Identity) {
 				failures[i] = fmt.Errorf("seat %s: %w", seat.Name, err)
 			}
 		})
 	}
 	asking.Wait()
+	r.hints = slices.Concat(hints[:]...)
 	return cmp.Or(failures[:]...)
 }
 
-func (r *rollCall) askSeat(ctx context.Context, web *http.Client, seat verify.Seat, known *verify.History) error {
-	epoch := uint64(known.Membership().Epoch)
-	answer, err := adminAt(votersOnly{Client: web, only: seat.Identity}, seat.Address).AnswerNotary(ctx, &tallyv1.AnswerNotaryRequest{KnownEpoch: epoch})
-	if err != nil {
-		return fmt.Errorf("no answer from %s: %w", seat.Address, err)
+// askSeat gives the first answer of a seat's voter, from its listed address or another. Its certificate shows who answers, so no address needs to be trusted.
+func askSeat(ctx context.Context, web *http.Client, seat verify.Seat, unlisted []string, known verify.Epoch) (*tallyv1.AnswerNotaryResponse, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	var first atomic.Pointer[tallyv1.AnswerNotaryResponse]
+	ask := func(address string) error {
+		answer, err := adminAt(votersOnly{Client: web, only: seat.Identity}, address).AnswerNotary(ctx, &tallyv1.AnswerNotaryRequest{KnownEpoch: uint64(known)})
+		if err == nil && first.CompareAndSwap(nil, answer) {
+			hangUp()
+		}
+		return err
 	}
+	var asking sync.WaitGroup
+	for _, address := range unlisted {
+		asking.Go(func() { _ = ask(address) }) // Most lead to another node.
+	}
+	err := ask(seat.Address)
+	if asking.Wait(); first.Load() == nil {
+		return nil, fmt.Errorf("no answer from %s: %w", seat.Address, err)
+	}
+	return first.Load(), nil
+}
+
+// weigh fails unless an answer shows that the known epoch is the newest.
+func (r *rollCall) weigh(answer *tallyv1.AnswerNotaryResponse, known *verify.History) error {
+	epoch := uint64(known.Membership().Epoch)
 	if len(answer.GetHandovers()) > 0 {
 		return cmp.Or(r.learn(known, answer.GetHandovers()), errors.New("it has a later membership, whose seats are asked next"))
 	}
@@ -187,7 +219,7 @@ func (r *rollCall) Excuse(ctx context.Context) error {
 
 // AnswerNotary is a voter's side. This voter may have gone back too, so it first asks its own notary.
 func (c voterControl) AnswerNotary(ctx context.Context, request *tallyv1.AnswerNotaryRequest) *tallyv1.AnswerNotaryResponse {
-	answer := &tallyv1.AnswerNotaryResponse{}
+	answer := &tallyv1.AnswerNotaryResponse{Peers: c.voter.Peers()}
 	epoch, doubt := c.notary.askEpoch(ctx)
 	if doubt != nil {
 		answer.Doubt = doubt.Error()

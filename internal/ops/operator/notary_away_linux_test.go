@@ -181,3 +181,17 @@ func TestAResumeKeepsOneNotary(t *testing.T) {
 	c.MustRun(two...)
 	c.MustRun("status", "--wait")
 }
+
+// Only a running log can list the new address, so the notaries cannot wait for that.
+func TestAPowerCutAfterWhichAVoterHasAnotherAddressNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	receipt, moved := mustSave(t, c, "pay Alice"), c.Voters[2]
+	each(votersAndNotaries(c), func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
+	relocate(moved)
+	moved.Start("--address", moved.Address)
+	each(slices.Concat(c.Voters[:2], c.Notaries), start)
+	mustSave(t, c, "pay Bob")
+	c.MustRun("move", "c="+moved.Address)
+	mustHold(t, c, moved, receipt)
+}

@@ -569,7 +569,9 @@ type AnswerNotaryResponse struct {
 	// The encoded handovers that the voter has after the caller's epoch.
 	Handovers [][]byte `protobuf:"bytes,2,rep,name=handovers,proto3" json:"handovers,omitempty"`
 	// Why the voter cannot speak for its seat. Empty means that it does.
-	Doubt         string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Doubt string `protobuf:"bytes,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// Where the voters have lately said that they are. One that has moved is listed only once the log goes on.
+	Peers         []string `protobuf:"bytes,4,rep,name=peers,proto3" json:"peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,13 @@ func (x *AnswerNotaryResponse) GetDoubt() string {
 		return x.Doubt
 	}
 	return ""
+}
+
+func (x *AnswerNotaryResponse) GetPeers() []string {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
 }
 
 type ExcuseNotaryRequest struct {
@@ -1587,11 +1596,12 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x15AppointNotaryResponse\"6\n" +
 	"\x13AnswerNotaryRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch\"`\n" +
+	"knownEpoch\"v\n" +
 	"\x14AnswerNotaryResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1c\n" +
 	"\thandovers\x18\x02 \x03(\fR\thandovers\x12\x14\n" +
-	"\x05doubt\x18\x03 \x01(\tR\x05doubt\"\x15\n" +
+	"\x05doubt\x18\x03 \x01(\tR\x05doubt\x12\x14\n" +
+	"\x05peers\x18\x04 \x03(\tR\x05peers\"\x15\n" +
 	"\x13ExcuseNotaryRequest\"\x16\n" +
 	"\x14ExcuseNotaryResponse\")\n" +
 	"\x11WarnNotaryRequest\x12\x14\n" +
