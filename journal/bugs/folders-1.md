@@ -7,5 +7,6 @@
 - **Cause.** Each command had its own checks, and a data folder did not say whose it was.
 - **Fix.** A node writes its name into a data folder once its start is accepted. One function, `checkIsItsFolder`, comes before every command on such a folder. It goes by that name, or by a voter's keys where only an earlier release has run.
   It also refuses a folder with no log, unless the node last ran there, since a wiped survivor may be fenced. `fence` speaks of erased keys only if there were some. Every command that relies on an archive asks for its label.
+  A model tester then found that `fence` took a notary for a learner, made a log in its folder, and exited 0. It now refuses.
 - **Left.** The first release wrote no label, so an audit demands none of a log that has not passed the switch. A learner's folder in which only an earlier release has run does not show whose it is. Nor does a stale copy of the node's own folder differ from the true one.
 - **Tests.** `TestNoCommandWorksOnAFolderThatIsNotItsNodes` and `TestAnArchiveWithNoLabelIsNotSound`.

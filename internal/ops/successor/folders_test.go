@@ -46,6 +46,8 @@ func TestNoCommandWorksOnAFolderThatIsNotItsNodes(t *testing.T) {
 	refused(append(readers, restore), b.DataDir, "is that of "+b.Name)
 	testkit.Must(t, os.Remove(filepath.Join(b.DataDir, "node"))) // as an earlier release leaves it
 	refused(append(readers, restore), b.DataDir, "is that of voter "+b.Name)
+	d.Notaries[0].Stop()
+	d.MustFail(1, append(fence, "--config", d.Notaries[0].Dir), "is a notary")
 
 	copied := filepath.Join(t.TempDir(), "copy")
 	d.MustRun("restore", backup, "--config", a.Dir, "--data", copied)
