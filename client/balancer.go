@@ -26,8 +26,9 @@ const (
 
 // backends is what a reader knows of the nodes behind one address.
 type backends struct {
-	current atomic.Pointer[backend]
-	looking singleflight.Group
+	current  atomic.Pointer[backend]
+	looking  singleflight.Group
+	streamed atomic.Pointer[string] // the name of the node that took the newest stream
 
 	// These belong to the look that is under way.
 	shunned map[string]bool
@@ -59,6 +60,19 @@ func (r *Reader) triesAnother(ctx context.Context, n *node, began time.Time, fai
 	}):
 		return moved() && ctx.Err() == nil
 	}
+}
+
+// leaveAfterStream has the next stream, and its single calls, try another node behind the address at which a stream has failed.
+// The two may be at different nodes, and a standstill counts only against the stream's.
+func (r *Reader) leaveAfterStream(ctx context.Context, n *node, failure error) {
+	r.streams.renew()
+	if name := n.backends.streamed.Swap(nil); name != nil && errors.Is(failure, errStandstill) {
+		r.streams.stalled.Store(n.address, *name)
+		if calls := n.backends.current.Load(); calls == nil || calls.name != *name {
+			return
+		}
+	}
+	r.triesAnother(ctx, n, time.Now(), failure)
 }
 
 // lookBehind dials a node's address until one answers that has not failed of late.
@@ -96,6 +110,9 @@ func (r *Reader) lookBehind(n *node) {
 // streamPool carries a reader's streams over HTTP/2, which would keep them all on the first connection to an address.
 type streamPool struct {
 	via *transport.Transport
+	// stalled has, by address, the node at which a stream has just stood still. Without a second dial, readers that try
+	// in step with a balancer's turns would meet that node every time.
+	stalled sync.Map
 
 	mu              sync.Mutex
 	current, former *http.Client
@@ -103,8 +120,17 @@ type streamPool struct {
 }
 
 func newStreamPool(via *transport.Transport) *streamPool {
-	first := via.HTTPClientFor(pki.Node)
-	return &streamPool{via: via, current: first, former: first}
+	p := &streamPool{via: via}
+	p.current = p.newClient()
+	p.former = p.current
+	return p
+}
+
+func (p *streamPool) newClient() *http.Client {
+	return p.via.HTTPClientFor(pki.Node, func(address, name string) bool {
+		stalled, _ := p.stalled.LoadAndDelete(address)
+		return stalled == name
+	})
 }
 
 func (p *streamPool) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -121,7 +147,7 @@ func (p *streamPool) renew() {
 	if time.Since(p.renewed) > renewEvery {
 		p.former.CloseIdleConnections()
 		p.current.CloseIdleConnections()
-		p.current, p.former, p.renewed = p.via.HTTPClientFor(pki.Node), p.current, time.Now()
+		p.current, p.former, p.renewed = p.newClient(), p.current, time.Now()
 	}
 }
 

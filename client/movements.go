@@ -81,6 +81,7 @@ func (m *movements) follow(ctx context.Context, n *node) error {
 	}
 	err := m.followUpdates(ctx, n, request, nil, func(from *updates, u *update) (bool, error) { return m.take(ctx, from, u) })
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		n.backends.streamed.Store(nil) // A standstill is now that of the single calls.
 		return m.pollRows(ctx, n)
 	}
 	return err

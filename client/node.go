@@ -73,7 +73,7 @@ func (r *Reader) node(at target) *node {
 		return met, nil
 	})
 	unary := connect.NewClient(made.frames)
-	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: streamsTo{at, r.streams}}, "https://"+at.address,
+	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: streamsTo{made, r.streams}}, "https://"+at.address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))
 	made.log, made.ledger = tallyv1connect.NewLogServiceClient(unary), tallyv1connect.NewLedgerServiceClient(unary)
 	made.streams, made.follows = tallyv1connect.NewLogServiceClient(streams), tallyv1connect.NewLedgerServiceClient(streams)
@@ -110,7 +110,7 @@ func (t target) stranger(peer pki.Identity) error {
 
 // streamsTo takes a stream only from its target, since a voter's refusal ends one.
 type streamsTo struct {
-	at   target
+	at   *node
 	pool *streamPool
 }
 
@@ -119,9 +119,11 @@ func (s streamsTo) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	if peer, _ := pki.IdentityOf(response.TLS.PeerCertificates[0]); !s.at.admits(peer) { // The handshake has read it without an error.
+	peer, _ := pki.IdentityOf(response.TLS.PeerCertificates[0]) // The handshake has read it without an error.
+	if !s.at.admits(peer) {
 		return nil, errors.Join(s.at.stranger(peer), response.Body.Close())
 	}
+	s.at.backends.streamed.Store(&peer.Name)
 	return response, nil
 }
 

@@ -111,8 +111,7 @@ func (s *streaming) run(ctx context.Context, follow func(context.Context, *node)
 			return err
 		}
 		if !hasAddress(s.voters(), n.address) && !errors.Is(err, ErrFull) {
-			s.streams.renew()
-			s.triesAnother(ctx, n, time.Now(), err) // for its single calls
+			s.leaveAfterStream(ctx, n, err)
 		}
 	}
 	return nil

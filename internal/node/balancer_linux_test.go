@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/net/transport"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -59,8 +60,8 @@ func relay(ctx context.Context, next func(net.Conn) string) (address string) {
 	return listener.Addr().String()
 }
 
-func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
-	t.Parallel()
+// cutOffLearner starts a cluster with two learners, and gives the address of one that is cut off from the voters.
+func cutOffLearner(t *testing.T) (_ *testcluster.Cluster, door string, current *testcluster.Node) {
 	c := testcluster.Start(t, testcluster.Options{Learners: 2})
 	stale, current := c.Learners[0], c.Learners[1]
 	c.MustRun("open", "1", "--issuing")
@@ -68,12 +69,18 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 	uplink, cut := context.WithCancel(t.Context())
 	defer cut()
 	host, _, _ := net.SplitHostPort(stale.Address)
-	door := net.JoinHostPort(host, "17398") // The host is this cluster's alone.
+	door = net.JoinHostPort(host, "17398") // The host is this cluster's alone.
 	stale.Stop()
 	stale.Start("--listen", door, "--proxy", "socks5://"+relay(uplink, readSOCKS))
 	c.MustRun("health", door, "--wait")
 	c.MustRun("statement", "1", "--node", door) // It then has a state hash to answer from.
 	cut()
+	return c, door, current
+}
+
+func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
+	t.Parallel()
+	c, door, current := cutOffLearner(t)
 	var next atomic.Value
 	next.Store(door)
 
@@ -95,6 +102,54 @@ func TestReadersLeaveACutOffLearnerBehindOneAddress(t *testing.T) {
 		return err
 	})
 	for _, err := range follower.Movements(c.Context(), []uint64{1}, late.Index) {
+		testkit.Must(t, err)
+		break
+	}
+}
+
+// carriesCalls peeks at a connection's handshake, and reports whether it is for single calls and not for streams.
+func carriesCalls(conn net.Conn) bool {
+	hello, size := make([]byte, 4096), 0
+	_ = logtest.Must(conn.(*net.TCPConn).SyscallConn()).Read(func(fd uintptr) bool {
+		var err error
+		size, _, err = syscall.Recvfrom(int(fd), hello, syscall.MSG_PEEK)
+		return !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EINTR)
+	})
+	return bytes.Contains(hello[:max(size, 0)], []byte(transport.Read))
+}
+
+// A balancer takes two learners in turn, and other dials fall between a stream's tries. So each try begins at the stale one.
+// The reader's single calls are at the current one, and would not find it again.
+func TestStreamsLeaveACutOffLearnerThoughEachTryBeginsThere(t *testing.T) {
+	t.Parallel()
+	c, door, current := cutOffLearner(t)
+	late := logtest.Must(c.Client("admin", c.Voters...).Book(c.Context(), ledger.Open{Account: 2, From: 1, Amount: 5}, ""))
+	inStep := func() *client.Reader {
+		var lastStream time.Time
+		calls := current.Address
+		settings := c.ClientConfig("admin")
+		settings.Alone, settings.Nodes = true, []string{relay(t.Context(), func(conn net.Conn) (to string) {
+			if carriesCalls(conn) {
+				to, calls = calls, door
+				return to
+			}
+			if to = door; time.Since(lastStream) < time.Second {
+				to = current.Address
+			}
+			lastStream = time.Now()
+			return to
+		})}
+		reader := logtest.Must(client.NewReader(settings))
+		t.Cleanup(reader.Close)
+		testkit.Must(t, reader.Refresh(c.Context()))
+		return reader
+	}
+	for _, err := range inStep().Tail(c.Context(), client.TailQuery{Until: new(late.Index + 1), Unproved: true}) {
+		if err != nil {
+			t.Errorf("the tail: %v", err)
+		}
+	}
+	for _, err := range inStep().Movements(c.Context(), []uint64{1}, late.Index) {
 		testkit.Must(t, err)
 		break
 	}

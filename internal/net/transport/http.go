@@ -21,10 +21,11 @@ const ClusterHeader = "Tally-Cluster"
 
 // HTTPClient returns an HTTP/2 client with its own connections, for https://ADDRESS/ of any node.
 // It drops a connection that stays silent for a few seconds. Call CloseIdleConnections when done.
-func (t *Transport) HTTPClient() *http.Client { return t.HTTPClientFor(pki.Server) }
+func (t *Transport) HTTPClient() *http.Client { return t.HTTPClientFor(pki.Server, nil) }
 
 // HTTPClientFor is HTTPClient for only the servers that have one of some roles.
-func (t *Transport) HTTPClientFor(wanted pki.Roles) *http.Client {
+// If again is not nil and asks for it, an address is dialled a second time, since a balancer may then choose another server.
+func (t *Transport) HTTPClientFor(wanted pki.Roles, again func(address, server string) bool) *http.Client {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP2(true)
 	return &http.Client{Transport: roundTripper{via: t, Transport: &http.Transport{
@@ -36,6 +37,10 @@ func (t *Transport) HTTPClientFor(wanted pki.Roles) *http.Client {
 			ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 			defer cancel()
 			secure, l, err := t.dialStaggered(ctx, address, "h2")
+			if err == nil && again != nil && again(address, l.peer.Name) {
+				_ = l.Close()
+				secure, l, err = t.dialStaggered(ctx, address, "h2")
+			}
 			if err != nil {
 				return nil, err
 			}
