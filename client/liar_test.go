@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
-	"sync"
 	"testing"
 	"time"
 
@@ -35,7 +34,7 @@ type liar struct {
 	upstream *connect.Client
 	address  string
 
-	mu      sync.Mutex
+	mu      wait.Mutex
 	honest  map[string]proto.Message // by request, so that every lie starts from the same answer
 	target  int                      // which field to change, in the order of a walk; negative for none
 	changed string
