@@ -87,10 +87,10 @@ func (p *arguments) amount(text, what, named string, found assetFinder) int64 {
 }
 
 // checkAmount refuses an amount that may mean more or less than its digits do in the ledger.
-func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, mayBeResent bool) error {
+func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, isResend func() bool) error {
 	asset, err := t.of.read(ctx, r)
 	switch {
-	case errors.Is(err, client.ErrNotFound) && (t.places == 0 || mayBeResent):
+	case errors.Is(err, client.ErrNotFound) && (t.places == 0 || isResend()):
 		return nil // The ledger will refuse it, or knows it from its first try, which may have ended its hold.
 	case errors.Is(err, errNoDecimalsYet) && t.places == 0:
 		return nil
@@ -108,6 +108,21 @@ func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, 
 		fmt.Fprintf(a.stderr, "The ledger counts %s as %d of its smallest unit\n", inAsset(asset, t.units), t.units)
 	}
 	return nil
+}
+
+// isSaved reports that the log already has a command under this id, or a booking under its reference. Sending it again then pays nothing.
+func isSaved(ctx context.Context, r *client.Reader, id string, c ledger.Command) bool {
+	if parsed, err := parseID(id); err == nil {
+		if _, err := r.Lookup(ctx, parsed, afterBarrier); err == nil {
+			return true
+		}
+	}
+	referenced, is := c.(ledger.Referenced)
+	if !is {
+		return false
+	}
+	_, err := r.FindReference(ctx, "", referenced.Reference, afterBarrier)
+	return err == nil
 }
 
 func (t typedAmount) fits(asset ledger.Asset) error {

@@ -53,9 +53,14 @@ func TestAnAmountIsNeverTakenForAHundredthOrAHundredTimesItself(t *testing.T) {
 	post := "post again 1.00 --id " + client.NewID().String() + alice
 	s.says(0, "post 100", post)
 	s.says(0, "post 100", post)
-	s.says(4, "nothing was sent", "transfer 77 2 1.00")
+	s.says(0, "", "hold 3 2 1.00 --for 1h --reference last"+alice)
+	s.says(0, "post 100", "post last 1.00 --reference settled"+alice)
+	s.says(0, "", "post last 1.00 --reference settled"+alice)
+	for _, name := range []string{"", " --reference early", " --id " + client.NewID().String()} { // The account could be opened before it is judged.
+		s.says(4, "nothing was sent", "transfer 77 2 1.0"+name)
+	}
 	s.says(0, "", "limit 3 0")
-	s.hasBalance("3", "9650")
+	s.hasBalance("3", "9550")
 }
 
 func TestAnAssetThatHasAccountsGetsItsDecimalPlacesOnlyOnceTheyAreConfirmed(t *testing.T) {
