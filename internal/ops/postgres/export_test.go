@@ -282,6 +282,32 @@ func TestAnIndexIsMadeBetweenTwoTransactionsOfAnExport(t *testing.T) {
 	o.wantWhole("tally", o.admin)
 }
 
+func TestATriggerSeesAllEarlierRows(t *testing.T) {
+	t.Parallel()
+	o := startOffice(t, testcluster.Options{})
+	o.MustRun(o.export("admin", "--until", "now")...)
+	o.ask(`CREATE TABLE received (owner text, amount bigint);
+		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN INSERT INTO received SELECT owner, NEW.amount FROM accounts WHERE account = NEW.account; RETURN NULL; END $$;
+		CREATE TRIGGER note AFTER INSERT ON postings FOR EACH ROW WHEN (NEW.amount > 0) EXECUTE FUNCTION note()`)
+	export := o.follow("--connections", "4")
+
+	// The transaction that opens the accounts is held up, and the one with their payment has gone as far as it can.
+	locker := o.db.Connect()
+	logtest.Must(locker.Exec(o.Context(), `BEGIN; INSERT INTO tally.accounts VALUES (1000, '', '', false, 0)`))
+	o.book(o.admin, ledger.Open{Account: 1000, Count: 2, Issuing: true}, "")
+	o.await(`SELECT count(*) > 0 FROM pg_locks WHERE locktype = 'transactionid' AND NOT granted`)
+	last := o.book(o.admin, ledger.Transfer{From: 1000, To: 1001, Amount: 7}, "")
+	o.await(`SELECT count(*) > 0 FROM pg_locks waits JOIN pg_locks holds USING (pid)
+		WHERE waits.locktype = 'advisory' AND NOT waits.granted AND holds.relation = 'postings'::regclass`)
+	testkit.Must(t, locker.Close(o.Context()))
+
+	o.await(fmt.Sprint(`SELECT next_entry > `, last, ` FROM export_position`))
+	testkit.Must(t, export.Stop())
+	o.want(`SELECT * FROM received`, "[[admin 7]]")
+	o.wantWhole("tally", o.admin)
+}
+
 func TestPostingsFromBeforeTheSwitchGetTheirBalances(t *testing.T) {
 	t.Parallel()
 	o := startOffice(t, testcluster.Options{Unswitched: true})

@@ -24,7 +24,7 @@ func (db *database) store(ctx context.Context, conn *pgx.Conn, s stretch, before
 			return err
 		}
 		for _, t := range s.tables() {
-			if err := t.copyTo(ctx, tx); err != nil {
+			if err := t.copyTo(ctx, tx, before); err != nil {
 				return fmt.Errorf("write %s: %w", t.name, err)
 			}
 		}
@@ -42,12 +42,15 @@ func (db *database) store(ctx context.Context, conn *pgx.Conn, s stretch, before
 	})
 }
 
-func (t table) copyTo(ctx context.Context, tx pgx.Tx) error {
+func (t table) copyTo(ctx context.Context, tx pgx.Tx, before turn) error {
 	next, stop := iter.Pull(t.rows)
 	defer stop()
 	first, filled := next()
 	if !filled {
 		return nil
+	}
+	if err := t.awaitForTriggers(ctx, tx, before); err != nil {
+		return err
 	}
 	_, err := tx.CopyFrom(ctx, pgx.Identifier{t.name}, t.columns, pgx.CopyFromFunc(func() (row []any, _ error) {
 		if row, first = first, nil; row == nil {
@@ -56,6 +59,20 @@ func (t table) copyTo(ctx context.Context, tx pgx.Tx) error {
 		return row, nil
 	}))
 	return err
+}
+
+// awaitForTriggers has a table with a user's trigger or foreign key written in the log's order, since those read and lock earlier rows.
+// The lock is the one that the copy takes anyway, and keeps a trigger from being added in between.
+func (t table) awaitForTriggers(ctx context.Context, tx pgx.Tx, before turn) error {
+	var triggered bool
+	_, err := tx.Exec(ctx, `LOCK `+t.name+` IN ROW EXCLUSIVE MODE`)
+	if err == nil {
+		err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = $1::text::regclass)`, t.name).Scan(&triggered)
+	}
+	if err != nil || !triggered {
+		return err
+	}
+	return before.await(ctx, tx)
 }
 
 func (s stretch) entries(yield func(*client.PostedEntry) bool) {
