@@ -196,7 +196,7 @@ func (r *Reader) accountsAt(ctx context.Context, n *node, request *tallyv1.ListA
 	request.Freshness, request.Prove = fresh.message(), true
 	response, err := n.ledger.ListAccounts(ctx, request)
 	if err != nil {
-		return page, false, n.orOlder(err)
+		return page, false, n.orLacking(err)
 	}
 	certificate, _, err := r.certify(ctx, n, response, fresh)
 	if err != nil {

@@ -44,6 +44,7 @@ var (
 
 var (
 	errBehind    = fmt.Errorf("%w: it is behind a membership change", ErrUnavailable)
+	errAtBranch  = fmt.Errorf("%w: it is a branch, which has only balances, histories and statements; ask a learner", ErrUnavailable)
 	errOlderNode = fmt.Errorf("%w: it is of an older release, which lacks this read; upgrade the nodes, or until then use their release's tally", ErrUnavailable)
 )
 
@@ -109,10 +110,13 @@ func unverified(err error) error {
 	return fmt.Errorf("%w: %w", ErrUnverified, err)
 }
 
-// orOlder explains a node's error for a call that this release has added.
-func (n *node) orOlder(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented && !n.branch {
-		return errOlderNode
+// orLacking explains a node's error for a call that this release has added, and that no branch serves.
+func (n *node) orLacking(err error) error {
+	switch {
+	case connect.CodeOf(err) != connect.CodeUnimplemented:
+		return err
+	case n.branch:
+		return errAtBranch
 	}
-	return err
+	return errOlderNode
 }

@@ -134,15 +134,15 @@ func settled(err error) bool {
 
 // passing reports whether the same node may well answer in a moment.
 func passing(err error) bool {
-	return (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified) && !onlyOlder(err)
+	return (errors.Is(err, ErrUnavailable) || errors.Is(err, ErrFull)) && !errors.Is(err, ErrUnverified) && !allLack(err)
 }
 
-// onlyOlder reports whether every node that was asked lacks the call.
-func onlyOlder(err error) bool {
+// allLack reports whether every node that was asked lacks the call.
+func allLack(err error) bool {
 	if joined, several := err.(interface{ Unwrap() []error }); several {
-		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !onlyOlder(err) })
+		return !slices.ContainsFunc(joined.Unwrap(), func(err error) bool { return !allLack(err) })
 	}
-	return errors.Is(err, errOlderNode)
+	return errors.Is(err, errOlderNode) || errors.Is(err, errAtBranch)
 }
 
 // course is whom a race asks.

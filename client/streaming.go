@@ -81,7 +81,7 @@ func (s *streaming) run(ctx context.Context, follow func(context.Context, *node)
 		if older++; connect.CodeOf(err) != connect.CodeUnimplemented {
 			older = 0
 		}
-		err = explain(ctx, n.address, n.orOlder(err))
+		err = explain(ctx, n.address, n.orLacking(err))
 		needsVoter := errors.Is(err, ErrPruned) || refusal(err)
 		if needsVoter || passing(err) && !errors.Is(err, ErrFull) { // It may be a voter that has retired.
 			s.seekVoters(ctx)
