@@ -223,6 +223,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [testing-the-upgrade](testing-the-upgrade.md) | Testing the upgrade | |
 | [testing-clients](testing-clients.md) | Testing the clients for Java, Python and Node | |
 | [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
+| [testing-members](testing-members.md) | Branches, followers, the export and the other clients under faults, upgrades and rotations | |
 | [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |

@@ -5,10 +5,12 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,6 +28,7 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
+	"tally/ledger"
 	"tally/verify"
 )
 
@@ -89,6 +92,51 @@ func TestNoKeyOfTheOwnerIsBelievedAtANodesAddress(t *testing.T) {
 	b.wantNoBalance(b.readerOf(nil, []string{b.Voters[0].Address}), "a node and no branch")
 }
 
+// listBranch names a branch in alice's connection.json.
+func (b bank) listBranch(address string) {
+	file := filepath.Join(b.UserDir("alice"), config.ConnectionFile)
+	var settings config.Connection
+	testkit.Must(b.t, jsonfile.Read(file, &settings))
+	settings.Branches = []string{address}
+	testkit.Must(b.t, jsonfile.Write(file, settings, 0o600))
+}
+
+func TestNoCommandThatPaysCallsABranch(t *testing.T) {
+	b := startBank(t, testcluster.Options{})
+	listener := logtest.Must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	var calls atomic.Int64
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			calls.Add(1)
+			_ = conn.Close()
+		}
+	}()
+	b.listBranch(listener.Addr().String())
+	b.book(b.bob, ledger.Referenced{Reference: ledger.Reference{Text: "back"}, Command: ledger.Transfer{From: 2000, To: 10, Amount: 5}}, "")
+	dir, alice := t.TempDir(), []string{"--connection", b.UserDir("alice")}
+	testkit.Must(t, os.WriteFile(dir+"/bills.csv", []byte("from,to,amount,reference\n10,2000,3,bill\n"), 0o600))
+	testkit.Must(t, os.WriteFile(dir+"/legs.csv", []byte("from,to,amount\n10,11,4\n"), 0o600))
+	for _, command := range [][]string{
+		{"transfer", "10", "2000", "1", "--receipt", dir + "/receipt.json"},
+		{"hold", "10", "2000", "2", "--for", "1h", "--reference", "order"},
+		{"post", "order", "2"},
+		{"return", "10", "back", "1", "--submitter", "bob"},
+		{"legs", dir + "/legs.csv", "--total", "4", "--decimals", "0"},
+		{"bulk", dir + "/bills.csv", "--total", "3", "--decimals", "0", "--batch", "bills"},
+	} {
+		if b.MustRun(append(command, alice...)...); calls.Swap(0) > 0 {
+			t.Errorf("%s calls the branch", command[0])
+		}
+	}
+	b.Await(func() error { // On a busy host a voter may answer first.
+		if b.MustRun(append([]string{"balance", "10"}, alice...)...); calls.Load() == 0 {
+			return errors.New("balance does not call the branch either")
+		}
+		return nil
+	})
+}
+
 func TestAViewersBranchIsBelievedOnlyOnceANodeHasProvedItsKey(t *testing.T) {
 	b := startBank(t, testcluster.Options{})
 	b.AddUser("alice+books", pki.Viewer)
@@ -97,11 +145,7 @@ func TestAViewersBranchIsBelievedOnlyOnceANodeHasProvedItsKey(t *testing.T) {
 	b.branch.Start()
 	b.awaitSame(10)
 
-	file := filepath.Join(b.UserDir("alice"), config.ConnectionFile)
-	var settings config.Connection
-	testkit.Must(t, jsonfile.Read(file, &settings))
-	settings.Branches = []string{b.branch.Address}
-	testkit.Must(t, jsonfile.Write(file, settings, 0o600))
+	b.listBranch(b.branch.Address)
 	b.Await(func() error { // On a busy host a voter may answer first.
 		if out := b.MustRun("balance", "10", "--stale", "--connection", b.UserDir("alice")); !strings.Contains(out, "Proved to your branch") {
 			return errors.New(out)
