@@ -194,7 +194,7 @@ func TestABranchSaysWhatItCannotAnswer(t *testing.T) {
 	}
 	b.MustFail(1, append([]string{"statement", "10", "--json"}, at...), "keeps no proofs")
 	b.MustFail(3, append([]string{"find", "mandate", "10", "bob"}, at...), "ask a learner")
-	b.MustFail(3, append([]string{"accounts"}, at...), "ask a learner")
+	b.MustFail(3, append([]string{"accounts", "--timeout", "1h"}, at...), "ask a learner") // It does not ask again until then.
 	b.MustFail(3, []string{"balance", "2000", "--stale", "--branch", b.branch.Address, "--connection", b.UserDir("bob")}, "or a branch of bob")
 
 	// What takes a proof, a reader that lists the branch gets elsewhere.

@@ -290,7 +290,7 @@ func TestATriggerSeesAllEarlierRows(t *testing.T) {
 		CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$
 			BEGIN INSERT INTO received SELECT owner, NEW.amount FROM accounts WHERE account = NEW.account; RETURN NULL; END $$;
 		CREATE TRIGGER note AFTER INSERT ON postings FOR EACH ROW WHEN (NEW.amount > 0) EXECUTE FUNCTION note()`)
-	export := o.follow("--connections", "4")
+	export := o.follow("--connections", "16") // Each of the voters' few entries between the two commands may take one.
 
 	// The transaction that opens the accounts is held up, and the one with their payment has gone as far as it can.
 	locker := o.db.Connect()
