@@ -204,6 +204,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
 | [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | **In part replaced.** Files go [by their references](files-by-reference.md). |
+| [testing-files](testing-files.md) | Trying to make a file pay twice or wrongly, under version 6 | |
 | [testing-batches-under-faults](testing-batches-under-faults.md) | Two checkers kill, edit and double files while nodes fail | **In part replaced.** Files go [by their references](files-by-reference.md). |
 | [testing-deletion](testing-deletion.md) | Trying to lose a last copy, and whether the changed tests of deletion and successors are as strict | |
 | [changed-fault-tests](changed-fault-tests.md) | Each fault test that changed, and whether it is as strict | |
