@@ -12,6 +12,7 @@ Those are marked *unlisted*. The lab's load generator and network were left out,
 | The model clerk, `TestACarelessClerkPaysEachBillOnce` | Its bills had no references, and it edited files within a batch. Both are now refused. | **Put back.** It had also lost equal bills to one payee, zeros dropped from unpaid bills, and the late commands of such a run. With them, 3,000 stories pass. Without the ledger's rule on zeros, the second story fails. |
 | The reader's tests of split cells, stray quotes and cut rows | They demanded the guessing that the total replaces. | **Put back.** About 50 of their files now run under the total that was meant. Three were paid: [reviewed-1](bugs/reviewed-1.md). The cut at every byte is back too. |
 | `TestATotalVouchesOnlyForAmounts`, and the row `100,102,12,00` | They demanded a last line end, and the refusal of a row whose other reading has no reference. | **Narrower.** Such a row pays rightly under another reference. The files' page states the limit for a cut. |
+| The typist's test, which is new in this version | It excused only a cut inside the last reference. On a fresh seed, a cut and an unquoted comma together moved another cell there. | **Narrower.** It now excuses that too, if the accounts and the amount are right. No seed from 1 to 52 needs the wider excuse. Seed 18 instead found slips that cancel in the total, and the reader was changed for them. |
 | About 85 tests of comparisons, waivers, edits within a batch and files of versions 2 and 3; `factors-7.py`, `factors-8.py` | That code is gone, and their files are refused. | Holds. A close and a rival file are tested before each call of a sender, in `TestNoEarlierSenderPaysAfterACloseOrAnotherFile`. |
 | `TestAFileThatIsKilledEditedAndDoubledUnderFaultsPaysEachBillOnce` | It edited a file within its batch. | Holds: the same sizes, faults, seed and balances. Any of three last senders may finish, since the double may now pay the bills. |
 | The tests of a denied line and a slow clock; `TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain`; the releases' files | A slow clock no longer displaces a line, and no file can be sent before the upgrade. | Holds. The next run must now pay. |
@@ -20,6 +21,7 @@ Those are marked *unlisted*. The lab's load generator and network were left out,
 | The tests of batches that are pinned to version 5, and *unlisted,* the random office | Their lines have no references. | **Put back.** Version 6 had no test of turns, of the bound on open lines, of pages of booked lines, or of a restored node amid batches. All four now run under it, and pass. |
 | answers-2, scriveners-2-displaced, inventory-30 | Expected failures, now fixed. | Holds. They demand exact codes, and cover more versions and waits. |
 | scriveners-2-ahead | It wanted the owner's next try judged. A denial is now a refusal, which a retry must name. | Holds. The harm was a minute's wait, and the retry 1 ms later must be booked. A name with no key left, which only version 5's test had, is **put back**. |
+| *Unlisted:* K15, `TestAReferenceIsRememberedForNinetyDaysAtAnyRate` | It lowered the bound on all references. They now move to disk, so it lowers the bound on those in memory. | Holds as a test of that move. It does not end K15, which keeps its row and has a new expected failure. |
 | porters-9, `TestAProgramsPostOfALostOlderHoldPaysNoOtherHold` | Version 6 ends no hold by its index. | Holds. Raw posts by index are tried after the upgrade, and must pay nothing. |
 | `TestNoReleaseStartsANewCluster` | A release stopped at an unknown field before it saw the version. | **Put back.** With that excuse it would have passed without the version that it guards. It now removes the field, and demands the version's refusal. |
 | **Reads** | | |
