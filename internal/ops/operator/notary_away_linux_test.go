@@ -195,3 +195,27 @@ func TestAPowerCutAfterWhichAVoterHasAnotherAddressNeedsNoOperator(t *testing.T)
 	c.MustRun("move", "c="+moved.Address)
 	mustHold(t, c, moved, receipt)
 }
+
+// The first write of the last voter to start is one that its notary holds back, so that voter shows no key.
+func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{Learners: 1})
+	all, late := votersAndNotaries(c), c.Notaries[1]
+	rollBack := copyStoppedDisks(t, all)
+	each(all, start)
+	mustSave(t, c, "pay Alice", c.Learners...)
+	for _, out := range c.Voters[:2] { // So each has signed something that the learner holds.
+		out.Kill()
+		mustSave(t, c, "pay Bob", c.Learners...)
+		out.Start()
+		out.AwaitReady()
+	}
+	each(all, (*testcluster.Node).Kill)
+	rollBack()
+	forget(t, c)
+	each(slices.DeleteFunc(slices.Clone(all), func(n *testcluster.Node) bool { return n == late }), start)
+	c.Voters[2].AwaitOwnAlarm("two_voters_lost")
+	late.Start()
+	c.Voters[1].AwaitOwnAlarm("two_voters_lost")
+	c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed", "successor")
+}

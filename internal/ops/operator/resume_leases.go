@@ -74,7 +74,8 @@ func (r *resumption) excuseNotaries(ctx context.Context, cluster Cluster) error 
 	if len(away) == 0 {
 		return nil
 	}
-	r.found.Needed = true
+	r.found.Needed, r.excusing = true, true
+	defer func() { r.excusing = false }()
 	if _, err := r.examineAll(ctx, cluster, nil); err != nil {
 		return err
 	}
