@@ -30,3 +30,12 @@ func TestASuccessorTakesNoNotariesThatItsRulesCannotUse(t *testing.T) {
 	d.MustFail(1, append(found, notary), "tally upgrade finish")
 	d.mustFound(found)
 }
+
+func TestASuccessorWithoutNotariesStaysOnLoopback(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{NoNotaries: true})
+	found, _ := d.loseOneVoter()
+	elsewhere := &testcluster.Node{Name: "d", Address: "elsewhere.invalid:7400"} // A founding dials no new voter.
+	d.MustFail(2, d.found(elsewhere), "each voter needs a notary")
+	d.mustFound(found)
+}
