@@ -222,6 +222,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [testing-the-fetch](testing-the-fetch.md) | Testing a voter's fetch from several sources | |
 | [testing-keys](testing-keys.md) | Testing the list of keys | |
 | [testing-the-upgrade](testing-the-upgrade.md) | Testing the upgrade | |
+| [testing-the-upgrade-to-version-6](testing-the-upgrade-to-version-6.md) | Upgrading by the changelog, with mixed builds, kills and holes | |
 | [testing-clients](testing-clients.md) | Testing the clients for Java, Python and Node | |
 | [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
 | [testing-members](testing-members.md) | Branches, followers, the export and the other clients under faults, upgrades and rotations | |

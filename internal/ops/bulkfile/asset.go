@@ -199,7 +199,8 @@ func (f Format) amount(cell string, u unit) (amount int64, bare bool, _ error) {
 		return 0, false, fmt.Errorf("%.64q is in %s, which has %d decimal places and not %d; leave --decimals out", cell, assetName(u.Code), u.Decimals, f.places(u))
 	case defined, f.Decimals != nil:
 	case f.Assets != nil && u.asset == nil:
-		return 0, false, fmt.Errorf("%.64q is in an unknown asset: the row's accounts or hold were not found, or the file has too many to look up; add a currency column or --decimals", cell)
+		return 0, false, fmt.Errorf("%.64q is in an unknown asset: the row's accounts or hold were not found, the file has too many to look up, "+
+			"or the cluster's upgrade is not finished; add a currency column or --decimals", cell)
 	case !bare || u.asset != nil && u.Code != "":
 		return 0, false, fmt.Errorf("%.64q could be in the ledger's smallest unit or in a larger one, and its asset has no decimal places on record; "+
 			"if 1.00 is 100 of the smallest, add --decimals 2, and if it is 1, --decimals 0", cell)
