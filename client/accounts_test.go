@@ -21,6 +21,7 @@ import (
 	"tally/internal/api/proofpb"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
 
@@ -101,25 +102,27 @@ func TestALongListIsOfOneIndexWhileTheLedgerMoves(t *testing.T) {
 }
 
 func TestAListIsNeverOlderThanAnEarlierAnswerOfItsNode(t *testing.T) {
-	b := startBank(t)
-	r := readerAt(t, b.Cluster, "alice", b.Voters[0].Address)
-	_, alice := b.Party("alice")
-	web := alice.Transport(nil).HTTPClient()
-	defer web.CloseIdleConnections()
-	raw := tallyv1connect.NewLedgerServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+b.Voters[0].Address)))
-	logtest.Must(r.ProvedBalance(b.Context(), 10, barrier))
-	for range 3 {
-		paid := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
-		shown := logtest.Must(r.Balance(b.Context(), 10, client.Freshness{MinIndex: paid + 1}))
-		if page := logtest.Must(raw.ListAccounts(b.Context(), &tallyv1.ListAccountsRequest{Prove: true})); page.GetVerified().GetIndex() < shown.Verified.Index {
-			t.Errorf("after a balance at %d, a proved page states %d", shown.Verified.Index, page.GetVerified().GetIndex())
-		}
-		for page, err := range r.Accounts(b.Context(), client.AccountsQuery{}, client.Freshness{}) {
-			if testkit.Must(t, err); page.Verified.Index < shown.Verified.Index || page.Accounts[0] != shown.Account {
-				t.Errorf("after %+v at %d, the list has %+v at %d", shown.Account, shown.Verified.Index, page.Accounts[0], page.Verified.Index)
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		r := readerAt(t, b.Cluster, "alice", b.Voters[0].Address)
+		_, alice := b.Party("alice")
+		web := alice.Transport(nil).HTTPClient()
+		defer web.CloseIdleConnections()
+		raw := tallyv1connect.NewLedgerServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+b.Voters[0].Address)))
+		logtest.Must(r.ProvedBalance(b.Context(), 10, barrier))
+		for range 3 {
+			paid := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+			shown := logtest.Must(r.Balance(b.Context(), 10, client.Freshness{MinIndex: paid + 1}))
+			if page := logtest.Must(raw.ListAccounts(b.Context(), &tallyv1.ListAccountsRequest{Prove: true})); page.GetVerified().GetIndex() < shown.Verified.Index {
+				t.Errorf("after a balance at %d, a proved page states %d", shown.Verified.Index, page.GetVerified().GetIndex())
+			}
+			for page, err := range r.Accounts(b.Context(), client.AccountsQuery{}, client.Freshness{}) {
+				if testkit.Must(t, err); page.Verified.Index < shown.Verified.Index || page.Accounts[0] != shown.Account {
+					t.Errorf("after %+v at %d, the list has %+v at %d", shown.Account, shown.Verified.Index, page.Accounts[0], page.Verified.Index)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestTotalsNameANodeOnWhoseWordAnEarlierPageRests(t *testing.T) {

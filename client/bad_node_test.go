@@ -37,22 +37,24 @@ func mute(t *testing.T, c *testcluster.Cluster) *liar {
 }
 
 func TestASilentNodeHoldsUpNoProofOfAResult(t *testing.T) {
-	b := startBank(t)
-	var ready atomic.Bool
-	slow := &liar{edit: func(m proto.Message) {
-		if answer, is := m.(*tallyv1.ProveResultResponse); is && !ready.Swap(true) {
-			answer.State = nil
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		var ready atomic.Bool
+		slow := &liar{edit: func(m proto.Message) {
+			if answer, is := m.(*tallyv1.ProveResultResponse); is && !ready.Swap(true) {
+				answer.State = nil
+			}
+		}}
+		r := readerAt(t, b.Cluster, "alice", slow.serve(t, b.Cluster, "slow").address, mute(t, b.Cluster).address)
+		index := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
+		logtest.Must(b.Client("alice", b.Voters[0]).AwaitResult(b.Context(), index))
+		for name, prove := range map[string]func(context.Context, uint64) (client.Found, error){"await": r.AwaitResult, "prove": r.ProveResult} {
+			ready.Store(false)
+			if _, err := prove(b.Context(), index); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
 		}
-	}}
-	r := readerAt(t, b.Cluster, "alice", slow.serve(t, b.Cluster, "slow").address, mute(t, b.Cluster).address)
-	index := b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 1}, "")
-	logtest.Must(b.Client("alice", b.Voters[0]).AwaitResult(b.Context(), index))
-	for name, prove := range map[string]func(context.Context, uint64) (client.Found, error){"await": r.AwaitResult, "prove": r.ProveResult} {
-		ready.Store(false)
-		if _, err := prove(b.Context(), index); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-	}
+	})
 }
 
 func TestATailGetsPastASilentNode(t *testing.T) {
@@ -80,31 +82,35 @@ func TestMovementsLeaveANodeThatIsCutOff(t *testing.T) {
 }
 
 func TestTheNextPageOfAHistoryWaitsForANodeThatLags(t *testing.T) {
-	b := startBank(t)
-	ctx := b.Context()
-	size := logtest.Must(b.admin.Certificate(ctx, barrier)).Size
-	short, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	// To this client, a node that has not reached an entry looks the same as one that lags.
-	if _, err := b.alice.History(short, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("with no barrier: %v", err)
-	}
-	if _, err := b.alice.History(ctx, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, barrier); !errors.Is(err, client.ErrInvalid) {
-		t.Errorf("behind a barrier: %v", err)
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		ctx := b.Context()
+		size := logtest.Must(b.admin.Certificate(ctx, barrier)).Size
+		short, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		// To this client, a node that has not reached an entry looks the same as one that lags.
+		if _, err := b.alice.History(short, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, client.Freshness{}); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("with no barrier: %v", err)
+		}
+		if _, err := b.alice.History(ctx, client.HistoryQuery{Account: 10, Start: new(size + 1000)}, barrier); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("behind a barrier: %v", err)
+		}
+	})
 }
 
 func TestANodeThatCannotShowItsMembershipHasNotLied(t *testing.T) {
-	b := startBank(t)
-	l := &liar{edit: func(m proto.Message) {
-		if answer, is := m.(*tallyv1.GetHandoversResponse); is {
-			answer.Handovers = nil // as another node behind the same address would answer
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		l := &liar{edit: func(m proto.Message) {
+			if answer, is := m.(*tallyv1.GetHandoversResponse); is {
+				answer.Handovers = nil // as another node behind the same address would answer
+			}
+		}}
+		c, err := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "balancer").address).Certificate(b.Context(), client.Freshness{})
+		if err != nil || c.Epoch == 0 {
+			t.Errorf("got %v, %v", c, err)
 		}
-	}}
-	c, err := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "balancer").address).Certificate(b.Context(), client.Freshness{})
-	if err != nil || c.Epoch == 0 {
-		t.Errorf("got %v, %v", c, err)
-	}
+	})
 }
 
 func TestARetiredVoterKeepsNoClientFromTheSeatedOnes(t *testing.T) {
@@ -194,23 +200,25 @@ func TestAReaderOfTheVotersFollowsThemToTheirSuccessors(t *testing.T) {
 }
 
 func TestAReceiptFetchedAgainFromANodeThatLagsStillVerifies(t *testing.T) {
-	b := startBank(t)
-	index, path := fmt.Sprint(b.book(b.admin, ledger.Open{Account: 30}, "")), filepath.Join(t.TempDir(), "receipt")
-	frozen := new(liar).serve(t, b.Cluster, "frozen") // It gives the same answer to the same request.
-	b.MustRun("entry", index, "--stale", "--node", frozen.address)
-	next := b.AddNode("c2", pki.Voter)
-	next.Start()
-	b.MustRun("replace", "c", "--with", next.Address)
-	next.AwaitReady()
-	b.Await(func() error { // until the receipt is wholly of the new membership
-		testkit.Must(t, os.RemoveAll(path))
-		if out := b.Run("entry", index, "--node", next.Address, "--receipt", path); out.Code != 0 {
-			return errors.New(out.Stderr)
-		}
-		return nil
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		index, path := fmt.Sprint(b.book(b.admin, ledger.Open{Account: 30}, "")), filepath.Join(t.TempDir(), "receipt")
+		frozen := new(liar).serve(t, b.Cluster, "frozen") // It gives the same answer to the same request.
+		b.MustRun("entry", index, "--stale", "--node", frozen.address)
+		next := b.AddNode("c2", pki.Voter)
+		next.Start()
+		b.MustRun("replace", "c", "--with", next.Address)
+		next.AwaitReady()
+		b.Await(func() error { // until the receipt is wholly of the new membership
+			testkit.Must(t, os.RemoveAll(path))
+			if out := b.Run("entry", index, "--node", next.Address, "--receipt", path); out.Code != 0 {
+				return errors.New(out.Stderr)
+			}
+			return nil
+		})
+		b.MustRun("entry", index, "--stale", "--node", frozen.address, "--receipt", path)
+		b.MustRun("verify", path)
 	})
-	b.MustRun("entry", index, "--stale", "--node", frozen.address, "--receipt", path)
-	b.MustRun("verify", path)
 }
 
 // hangsReads calls hang before the handshake of a connection for reads.
@@ -263,32 +271,36 @@ func TestAResendThatWaitsForItsLookUpEndsWithItsContext(t *testing.T) {
 }
 
 func TestAnotherCallsErrorAsTheCauseOfAContextMatchesNothing(t *testing.T) {
-	c, saved, _ := withForgottenID(t)
-	for i, cause := range []error{client.ErrExpired, client.ErrNotFound, client.ErrDenied} {
-		ctx, cancel := context.WithCancelCause(c.Context())
-		l := &liar{refuse: func(string) error {
-			cancel(cause)
-			return connect.NewError(connect.CodeUnavailable, "later")
-		}}
-		r := readerAt(t, c, "admin", l.serve(t, c, "node-"+string(rune('a'+i))).address)
-		_, lookup := r.Lookup(ctx, saved.ID, client.Freshness{})
-		_, statement := r.Statement(ctx, client.StatementQuery{Account: 1}, client.Freshness{}, nil)
-		for _, err := range []error{lookup, statement} {
-			if errors.Is(err, cause) || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), cause.Error()) {
-				t.Errorf("with the cause %q: %v", cause, err)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c, saved, _ := withForgottenID(t)
+		for i, cause := range []error{client.ErrExpired, client.ErrNotFound, client.ErrDenied} {
+			ctx, cancel := context.WithCancelCause(c.Context())
+			l := &liar{refuse: func(string) error {
+				cancel(cause)
+				return connect.NewError(connect.CodeUnavailable, "later")
+			}}
+			r := readerAt(t, c, "admin", l.serve(t, c, "node-"+string(rune('a'+i))).address)
+			_, lookup := r.Lookup(ctx, saved.ID, client.Freshness{})
+			_, statement := r.Statement(ctx, client.StatementQuery{Account: 1}, client.Freshness{}, nil)
+			for _, err := range []error{lookup, statement} {
+				if errors.Is(err, cause) || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), cause.Error()) {
+					t.Errorf("with the cause %q: %v", cause, err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAClosedReaderReadsNoMore(t *testing.T) {
-	b := startBank(t)
-	r := readerAt(t, b.Cluster, "alice")
-	logtest.Must(r.Certificate(b.Context(), client.Freshness{}))
-	r.Close()
-	if _, err := r.Certificate(b.Context(), client.Freshness{}); !errors.Is(err, client.ErrClosed) {
-		t.Errorf("got %v", err)
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		r := readerAt(t, b.Cluster, "alice")
+		logtest.Must(r.Certificate(b.Context(), client.Freshness{}))
+		r.Close()
+		if _, err := r.Certificate(b.Context(), client.Freshness{}); !errors.Is(err, client.ErrClosed) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestStreamsLeaveTheirOnlyListedVoterOnceItHasRetired(t *testing.T) {

@@ -23,64 +23,66 @@ func note(text string) client.Command {
 }
 
 func TestResendsClashesAndLimits(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
-	ctx, admin, alice := c.Context(), c.Client("admin"), c.Client("alice")
-	command := client.LedgerCommand(ledger.Open{Account: 1}, "")
-	first, again := logtest.Must(admin.Submit(ctx, command)), logtest.Must(c.Client("admin").Submit(ctx, command))
-	if again.Index != first.Index || !bytes.Equal(again.Result, first.Result) {
-		t.Errorf("a resend gives %+v, and the first %+v", again, first)
-	}
-	if _, err := alice.Submit(ctx, command); !errors.Is(err, client.ErrClash) {
-		t.Errorf("the same command from another submitter: %v", err)
-	}
-	command.Attachment = []byte("another memo")
-	if _, err := admin.Submit(ctx, command); !errors.Is(err, client.ErrClash) {
-		t.Errorf("the same id with other bytes: %v", err)
-	}
-
-	largest := client.NewCommand([]byte("x"), bytes.Repeat([]byte("y"), verify.MaxPayload-1))
-	receipt := logtest.Must(admin.Submit(ctx, largest))
-	if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, largest.Attachment) {
-		t.Error("the largest command comes back changed")
-	}
-	for _, bad := range []client.Command{{Data: []byte("no id")}, client.NewCommand([]byte("xx"), largest.Attachment)} {
-		if _, err := admin.Submit(ctx, bad); !errors.Is(err, client.ErrInvalid) {
-			t.Errorf("a bad command: %v", err)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+		ctx, admin, alice := c.Context(), c.Client("admin"), c.Client("alice")
+		command := client.LedgerCommand(ledger.Open{Account: 1}, "")
+		first, again := logtest.Must(admin.Submit(ctx, command)), logtest.Must(c.Client("admin").Submit(ctx, command))
+		if again.Index != first.Index || !bytes.Equal(again.Result, first.Result) {
+			t.Errorf("a resend gives %+v, and the first %+v", again, first)
 		}
-	}
+		if _, err := alice.Submit(ctx, command); !errors.Is(err, client.ErrClash) {
+			t.Errorf("the same command from another submitter: %v", err)
+		}
+		command.Attachment = []byte("another memo")
+		if _, err := admin.Submit(ctx, command); !errors.Is(err, client.ErrClash) {
+			t.Errorf("the same id with other bytes: %v", err)
+		}
+
+		largest := client.NewCommand([]byte("x"), bytes.Repeat([]byte("y"), verify.MaxPayload-1))
+		receipt := logtest.Must(admin.Submit(ctx, largest))
+		if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, largest.Attachment) {
+			t.Error("the largest command comes back changed")
+		}
+		for _, bad := range []client.Command{{Data: []byte("no id")}, client.NewCommand([]byte("xx"), largest.Attachment)} {
+			if _, err := admin.Submit(ctx, bad); !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("a bad command: %v", err)
+			}
+		}
+	})
 }
 
 func TestAForgottenIDIsLookedUpAndNeverReissued(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Horizon: time.Second})
-	ctx, admin := c.Context(), c.Client("admin")
-	unsent, saved := note("never sent"), note("saved")
-	var first client.Receipt
-	c.Await(func() (err error) { // on a busy machine the first try may be too late
-		saved = note("saved")
-		first, err = admin.Submit(ctx, saved)
-		return err
-	})
-	c.Await(func() error {
-		if forgotten := logtest.Must(admin.Certificate(ctx, client.Freshness{})).Forgotten; forgotten < saved.ID.Time() {
-			return errors.New("the id is still remembered")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{Horizon: time.Second})
+		ctx, admin := c.Context(), c.Client("admin")
+		unsent, saved := note("never sent"), note("saved")
+		var first client.Receipt
+		c.Await(func() (err error) { // on a busy machine the first try may be too late
+			saved = note("saved")
+			first, err = admin.Submit(ctx, saved)
+			return err
+		})
+		c.Await(func() error {
+			if forgotten := logtest.Must(admin.Certificate(ctx, client.Freshness{})).Forgotten; forgotten < saved.ID.Time() {
+				return errors.New("the id is still remembered")
+			}
+			return nil
+		})
+		if again := logtest.Must(admin.Submit(ctx, saved)); again.Index != first.Index {
+			t.Errorf("a late resend is at index %d, and the first at %d", again.Index, first.Index)
 		}
-		return nil
+		if _, err := admin.Submit(ctx, unsent); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("an old id that is not in the log: %v", err)
+		}
+		future := client.Command{ID: verify.NewID(time.Now().Add(time.Hour).UnixMilli(), [10]byte{1})}
+		if _, err := admin.Submit(ctx, future); !errors.Is(err, client.ErrUnknown) {
+			t.Errorf("an id from the future: %v", err)
+		}
+		if commands := clientEntries(ctx, t, admin.Reader); len(commands) != 1 || commands[saved.ID] != first.Index {
+			t.Errorf("the log holds %v", commands)
+		}
 	})
-	if again := logtest.Must(admin.Submit(ctx, saved)); again.Index != first.Index {
-		t.Errorf("a late resend is at index %d, and the first at %d", again.Index, first.Index)
-	}
-	if _, err := admin.Submit(ctx, unsent); !errors.Is(err, client.ErrExpired) {
-		t.Errorf("an old id that is not in the log: %v", err)
-	}
-	future := client.Command{ID: verify.NewID(time.Now().Add(time.Hour).UnixMilli(), [10]byte{1})}
-	if _, err := admin.Submit(ctx, future); !errors.Is(err, client.ErrUnknown) {
-		t.Errorf("an id from the future: %v", err)
-	}
-	if commands := clientEntries(ctx, t, admin.Reader); len(commands) != 1 || commands[saved.ID] != first.Index {
-		t.Errorf("the log holds %v", commands)
-	}
 }
 
 // clientEntries reads the whole log, and fails the test if an id is there twice.
@@ -250,19 +252,20 @@ func TestFreshnessWithoutAQuorum(t *testing.T) {
 }
 
 func TestAThinLearnerFetchesAttachments(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
-	thin := c.AddNode("thin", pki.Learner)
-	thin.Start("--thin")
-	thin.AwaitReady()
-	ctx, admin, command := c.Context(), c.Client("admin", thin), note("document")
-	receipt := logtest.Must(admin.Submit(ctx, command))
-	if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, command.Attachment) {
-		t.Errorf("the attachment is %q", found.Entry.Attachment)
-	}
-	for _, err := range admin.Tail(ctx, client.TailQuery{Attachments: true, Until: new(receipt.Index + 1)}) {
-		if err != nil {
-			t.Error(err)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{})
+		thin := c.AddNode("thin", pki.Learner)
+		thin.Start("--thin")
+		thin.AwaitReady()
+		ctx, admin, command := c.Context(), c.Client("admin", thin), note("document")
+		receipt := logtest.Must(admin.Submit(ctx, command))
+		if found := logtest.Must(admin.Entry(ctx, receipt.Index, receipt.Fresh())); !bytes.Equal(found.Entry.Attachment, command.Attachment) {
+			t.Errorf("the attachment is %q", found.Entry.Attachment)
 		}
-	}
+		for _, err := range admin.Tail(ctx, client.TailQuery{Attachments: true, Until: new(receipt.Index + 1)}) {
+			if err != nil {
+				t.Error(err)
+			}
+		}
+	})
 }

@@ -52,27 +52,31 @@ func confirmAdds(t *testing.T, c *testcluster.Cluster, user *client.Client, coun
 }
 
 func TestAResultIsConfirmedOnTheStreamWithAnyVoterDown(t *testing.T) {
-	c := startCounting(t, testcluster.Options{})
-	user := c.Client("admin")
-	confirmAdds(t, c, user, 1)
-	client.StopAskingOthers(user)
-	confirmAdds(t, c, user, 300)
-	if receipt := logtest.Must(user.Submit(c.Context(), client.NewCommand([]byte("add"), nil))); receipt.Confirmed {
-		t.Error("a command that did not ask was confirmed")
-	}
-	for _, v := range c.Voters {
-		v.Stop()
-		confirmAdds(t, c, user, 100)
-		v.Start()
-		v.AwaitReady()
-		c.AwaitVoting()
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startCounting(t, testcluster.Options{})
+		user := c.Client("admin")
+		confirmAdds(t, c, user, 1)
+		client.StopAskingOthers(user)
+		confirmAdds(t, c, user, 300)
+		if receipt := logtest.Must(user.Submit(c.Context(), client.NewCommand([]byte("add"), nil))); receipt.Confirmed {
+			t.Error("a command that did not ask was confirmed")
+		}
+		for _, v := range c.Voters {
+			v.Stop()
+			confirmAdds(t, c, user, 100)
+			v.Start()
+			v.AwaitReady()
+			c.AwaitVoting()
+		}
+	})
 }
 
 func TestASecondVoterConfirmsAResultBeforeTheUpgradeIsFinished(t *testing.T) {
-	c := startCounting(t, testcluster.Options{ThirdRules: true})
-	c.Voters[1].Stop()
-	confirmAdds(t, c, c.Client("admin"), 100)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startCounting(t, testcluster.Options{ThirdRules: true})
+		c.Voters[1].Stop()
+		confirmAdds(t, c, c.Client("admin"), 100)
+	})
 }
 
 func TestTheResultOfAVoterWhoseStateIsWrongIsNeverConfirmed(t *testing.T) {
@@ -128,23 +132,25 @@ func onlyUnknown(err error) bool {
 }
 
 func TestAResultThatTwoVotersDisputeIsUnknown(t *testing.T) {
-	c := startCounting(t, testcluster.Options{})
-	c.Voters[0].Stop()
-	c.Voters[0].Start(counter.Flag + "differs")
-	c.Voters[0].AwaitReady()
-	c.AwaitVoting()
-	c.Voters[1].Stop()
-	user := c.Client("admin")
-	ctx, cancel := context.WithCancel(c.Context())
-	defer cancel()
-	command, closed := toConfirm("odd"), make(chan error, 1)
-	command.OnReceipt = func(client.Receipt) { time.AfterFunc(time.Second, cancel) }
-	testkit.Must(t, user.SubmitAsync(c.Context(), client.Command{ID: command.ID, Data: command.Data, Confirm: true}, func(_ client.Receipt, err error) { closed <- err }))
-	if receipt, err := user.Submit(ctx, command); !onlyUnknown(err) || receipt.Index == 0 || receipt.Result != nil || receipt.Confirmed {
-		t.Errorf("entry %d has the result %q: %v", receipt.Index, receipt.Result, err)
-	}
-	user.Close()
-	if err := <-closed; !onlyUnknown(err) {
-		t.Errorf("at Close, a call that waited got %v", err)
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startCounting(t, testcluster.Options{})
+		c.Voters[0].Stop()
+		c.Voters[0].Start(counter.Flag + "differs")
+		c.Voters[0].AwaitReady()
+		c.AwaitVoting()
+		c.Voters[1].Stop()
+		user := c.Client("admin")
+		ctx, cancel := context.WithCancel(c.Context())
+		defer cancel()
+		command, closed := toConfirm("odd"), make(chan error, 1)
+		command.OnReceipt = func(client.Receipt) { time.AfterFunc(time.Second, cancel) }
+		testkit.Must(t, user.SubmitAsync(c.Context(), client.Command{ID: command.ID, Data: command.Data, Confirm: true}, func(_ client.Receipt, err error) { closed <- err }))
+		if receipt, err := user.Submit(ctx, command); !onlyUnknown(err) || receipt.Index == 0 || receipt.Result != nil || receipt.Confirmed {
+			t.Errorf("entry %d has the result %q: %v", receipt.Index, receipt.Result, err)
+		}
+		user.Close()
+		if err := <-closed; !onlyUnknown(err) {
+			t.Errorf("at Close, a call that waited got %v", err)
+		}
+	})
 }

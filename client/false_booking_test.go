@@ -87,30 +87,32 @@ func TestALearnerCannotPassOffAForgottenBookingOfAReference(t *testing.T) {
 }
 
 func TestALearnerThatUsesUpAReadsTimeDeniesNothing(t *testing.T) {
-	b := startBank(t)
-	payment := rent("R", time.Now())
-	booked := b.book(b.admin, payment, "")
-	for i, fresh := range []client.Freshness{barrier, {MinIndex: booked + 1}} {
-		ctx, expire := context.WithCancel(b.Context())
-		denied := make(chan struct{})
-		l := &liar{edit: denyEverything, refuse: func(method string) error {
-			select {
-			case <-denied:
-				expire() // It is being asked for handovers, before any voter has answered.
-			default:
-				if method == "FindReference" {
-					close(denied)
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		payment := rent("R", time.Now())
+		booked := b.book(b.admin, payment, "")
+		for i, fresh := range []client.Freshness{barrier, {MinIndex: booked + 1}} {
+			ctx, expire := context.WithCancel(b.Context())
+			denied := make(chan struct{})
+			l := &liar{edit: denyEverything, refuse: func(method string) error {
+				select {
+				case <-denied:
+					expire() // It is being asked for handovers, before any voter has answered.
+				default:
+					if method == "FindReference" {
+						close(denied)
+					}
 				}
+				return nil
+			}}
+			r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, fmt.Sprint("liar-", i)).address)
+			logtest.Must(r.Certificate(ctx, barrier)) // so that it needs no handovers before the denial
+			if _, err := r.FindReference(ctx, "", payment.Reference, fresh); errors.Is(err, client.ErrNotFound) {
+				t.Errorf("under %+v: %v", fresh, err)
 			}
-			return nil
-		}}
-		r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, fmt.Sprint("liar-", i)).address)
-		logtest.Must(r.Certificate(ctx, barrier)) // so that it needs no handovers before the denial
-		if _, err := r.FindReference(ctx, "", payment.Reference, fresh); errors.Is(err, client.ErrNotFound) {
-			t.Errorf("under %+v: %v", fresh, err)
+			expire()
 		}
-		expire()
-	}
+	})
 }
 
 func TestAReferenceFoundWithNoDateTakesTwoVoters(t *testing.T) {

@@ -103,53 +103,57 @@ func TestOnlySeatedVotersSayThatAnIDHasExpired(t *testing.T) {
 }
 
 func TestALearnerCannotPassOffARefusalAsABooking(t *testing.T) {
-	b := startBank(t)
-	ctx, reference := b.Context(), ledger.Reference{Text: "R", Date: time.Now()}
-	booked := logtest.Must(b.admin.Book(ctx, ledger.Transfer{From: 1, To: 10, Amount: 5}, ""))
-	refused := logtest.Must(b.admin.Book(ctx, ledger.Referenced{Reference: reference, Command: ledger.Transfer{From: 1, To: 99, Amount: 5}}, ""))
-	var forged *tallyv1.LookupResponse
-	l := &liar{edit: func(m proto.Message) {
-		switch m := m.(type) {
-		case *tallyv1.LookupResponse:
-			m.Entry.Result, forged = booked.Result, m
-		case *tallyv1.FindReferenceResponse:
-			m.Status, m.Entry, m.Certificate = "booked", forged.GetEntry(), forged.GetCertificate()
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		ctx, reference := b.Context(), ledger.Reference{Text: "R", Date: time.Now()}
+		booked := logtest.Must(b.admin.Book(ctx, ledger.Transfer{From: 1, To: 10, Amount: 5}, ""))
+		refused := logtest.Must(b.admin.Book(ctx, ledger.Referenced{Reference: reference, Command: ledger.Transfer{From: 1, To: 99, Amount: 5}}, ""))
+		var forged *tallyv1.LookupResponse
+		l := &liar{edit: func(m proto.Message) {
+			switch m := m.(type) {
+			case *tallyv1.LookupResponse:
+				m.Entry.Result, forged = booked.Result, m
+			case *tallyv1.FindReferenceResponse:
+				m.Status, m.Entry, m.Certificate = "booked", forged.GetEntry(), forged.GetCertificate()
+			}
+		}}
+		r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address)
+		if _, err := r.Lookup(ctx, refused.ID, refused.Fresh()); !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("the look-up gave %v", err)
 		}
-	}}
-	r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address)
-	if _, err := r.Lookup(ctx, refused.ID, refused.Fresh()); !errors.Is(err, client.ErrUnverified) {
-		t.Errorf("the look-up gave %v", err)
-	}
-	// It has left out the proof of the result, so the voters answer.
-	if _, err := r.FindReference(ctx, "", reference, refused.Fresh()); !errors.Is(err, client.ErrNotFound) {
-		t.Errorf("the search for the reference gave %v", err)
-	}
+		// It has left out the proof of the result, so the voters answer.
+		if _, err := r.FindReference(ctx, "", reference, refused.Fresh()); !errors.Is(err, client.ErrNotFound) {
+			t.Errorf("the search for the reference gave %v", err)
+		}
+	})
 }
 
 func TestALearnerCannotIgnoreAStalenessLimit(t *testing.T) {
-	b := startBank(t)
-	var old proto.Message
-	l := &liar{edit: func(m proto.Message) {
-		if _, is := m.(*tallyv1.GetBalanceResponse); is && old == nil {
-			old = proto.Clone(m)
-		} else if is {
-			proto.Reset(m)
-			proto.Merge(m, old)
-		}
-	}}
-	r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address)
-	logtest.Must(r.Balance(b.Context(), 10, barrier))
-	b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 100}, "")
-	const limit = time.Second
-	time.Sleep(limit)
-	b.Await(func() error { // The voter behind the liar may itself be too stale for a moment.
-		got, err := r.Balance(b.Context(), 10, client.Freshness{MaxStaleness: limit})
-		if err == nil {
-			t.Errorf("an old balance of %d passed", got.Balance)
-		} else if !errors.Is(err, client.ErrUnverified) {
-			return err
-		}
-		return nil
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		var old proto.Message
+		l := &liar{edit: func(m proto.Message) {
+			if _, is := m.(*tallyv1.GetBalanceResponse); is && old == nil {
+				old = proto.Clone(m)
+			} else if is {
+				proto.Reset(m)
+				proto.Merge(m, old)
+			}
+		}}
+		r := readerAt(t, b.Cluster, "admin", l.serve(t, b.Cluster, "liar").address)
+		logtest.Must(r.Balance(b.Context(), 10, barrier))
+		b.book(b.alice, ledger.Transfer{From: 10, To: 20, Amount: 100}, "")
+		const limit = time.Second
+		time.Sleep(limit)
+		b.Await(func() error { // The voter behind the liar may itself be too stale for a moment.
+			got, err := r.Balance(b.Context(), 10, client.Freshness{MaxStaleness: limit})
+			if err == nil {
+				t.Errorf("an old balance of %d passed", got.Balance)
+			} else if !errors.Is(err, client.ErrUnverified) {
+				return err
+			}
+			return nil
+		})
 	})
 }
 
@@ -182,6 +186,9 @@ func TestALearnerCannotWithholdAPayment(t *testing.T) {
 
 func TestOneNodesRefusalEndsNoRead(t *testing.T) {
 	b := startBank(t)
+	for _, voter := range b.Voters[:2] { // The reads below ask for no freshness, and a voter that lags has no such account yet.
+		logtest.Must(readerAt(t, b.Cluster, "admin", voter.Address).Balance(b.Context(), 10, barrier))
+	}
 	for _, code := range []connect.Code{connect.CodePermissionDenied, connect.CodeInvalidArgument} {
 		var asked atomic.Int32
 		l := &liar{refuse: func(string) error {
@@ -205,13 +212,15 @@ func TestOneNodesRefusalEndsNoRead(t *testing.T) {
 }
 
 func TestAReaderThatIsAloneDoesNotTurnToTheVoters(t *testing.T) {
-	b := startBank(t)
-	l := &liar{refuse: func(string) error { return connect.NewError(connect.CodeOutOfRange, "first index 1000") }}
-	l.serve(t, b.Cluster, "pruned")
-	if _, err := readerAt(t, b.Cluster, "admin", l.address).Entry(b.Context(), 0, client.Freshness{}); err != nil {
-		t.Errorf("an ordinary reader: %v", err)
-	}
-	b.MustFail(3, []string{"entry", "0", "--stale", "--node", l.address}, "first index 1000")
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		l := &liar{refuse: func(string) error { return connect.NewError(connect.CodeOutOfRange, "first index 1000") }}
+		l.serve(t, b.Cluster, "pruned")
+		if _, err := readerAt(t, b.Cluster, "admin", l.address).Entry(b.Context(), 0, client.Freshness{}); err != nil {
+			t.Errorf("an ordinary reader: %v", err)
+		}
+		b.MustFail(3, []string{"entry", "0", "--stale", "--node", l.address}, "first index 1000")
+	})
 }
 
 func TestTheLookUpOfAForgottenIDOutlastsAPassingFault(t *testing.T) {

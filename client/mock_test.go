@@ -165,25 +165,27 @@ func TestATailLeavesANodeThatIsCutOff(t *testing.T) {
 }
 
 func TestABarrierIsNotTakenOnANodesWord(t *testing.T) {
-	c, learner, _ := withOverdraft(t)
-	r := new(relay)
-	reader, fresh := behindRelay(t, c, learner, r), client.Freshness{Barrier: true}
-	var earlier *tallyv1.BarrierResponse
-	r.barrier = func(ctx context.Context, m *tallyv1.BarrierRequest) (_ *tallyv1.BarrierResponse, err error) {
-		if earlier == nil {
-			earlier, err = r.upstream.Barrier(ctx, m)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c, learner, _ := withOverdraft(t)
+		r := new(relay)
+		reader, fresh := behindRelay(t, c, learner, r), client.Freshness{Barrier: true}
+		var earlier *tallyv1.BarrierResponse
+		r.barrier = func(ctx context.Context, m *tallyv1.BarrierRequest) (_ *tallyv1.BarrierResponse, err error) {
+			if earlier == nil {
+				earlier, err = r.upstream.Barrier(ctx, m)
+			}
+			return earlier, err
 		}
-		return earlier, err
-	}
-	logtest.Must(reader.Certificate(c.Context(), fresh))
-	if _, err := reader.Certificate(c.Context(), fresh); !errors.Is(err, client.ErrUnverified) {
-		t.Errorf("an earlier read's barrier gave %v", err)
-	}
-	old := new(relay)
-	old.barrier = old.UnimplementedLogServiceHandler.Barrier
-	if _, err := behindRelay(t, c, learner, old).Certificate(c.Context(), fresh); err == nil {
-		t.Error("a node passed for one of the previous release")
-	}
+		logtest.Must(reader.Certificate(c.Context(), fresh))
+		if _, err := reader.Certificate(c.Context(), fresh); !errors.Is(err, client.ErrUnverified) {
+			t.Errorf("an earlier read's barrier gave %v", err)
+		}
+		old := new(relay)
+		old.barrier = old.UnimplementedLogServiceHandler.Barrier
+		if _, err := behindRelay(t, c, learner, old).Certificate(c.Context(), fresh); err == nil {
+			t.Error("a node passed for one of the previous release")
+		}
+	})
 }
 
 // rolledBack is a node whose log a test can swap for another history.

@@ -15,6 +15,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -42,36 +43,38 @@ func TestLearnersAloneSettleNoRefusal(t *testing.T) {
 }
 
 func TestOneAccountsOldAnswerHoldsBackNoStream(t *testing.T) {
-	b := startBank(t)
-	from := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 11, barrier)).Proved.Index
-	l, asked := new(liar), make(chan struct{})
-	var old proto.Message
-	l.edit = func(m proto.Message) {
-		clear(l.honest)
-		if balance, is := m.(*tallyv1.GetBalanceResponse); !is || balance.GetAccount().GetNumber() != 11 {
-			return
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		from := logtest.Must(b.Client("admin", b.Voters[0]).ProvedBalance(b.Context(), 11, barrier)).Proved.Index
+		l, asked := new(liar), make(chan struct{})
+		var old proto.Message
+		l.edit = func(m proto.Message) {
+			clear(l.honest)
+			if balance, is := m.(*tallyv1.GetBalanceResponse); !is || balance.GetAccount().GetNumber() != 11 {
+				return
+			}
+			if old == nil {
+				old = proto.Clone(m)
+				close(asked)
+			}
+			proto.Reset(m)
+			proto.Merge(m, old)
 		}
-		if old == nil {
-			old = proto.Clone(m)
-			close(asked)
+		r, ended := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address, b.Voters[1].Address), make(chan error, 1)
+		ctx := b.Context()
+		go func() {
+			for _, err := range r.Movements(ctx, []uint64{10, 11}, from) {
+				ended <- err
+				return
+			}
+		}()
+		select {
+		case <-asked:
+		case <-time.After(10 * time.Second): // A slow machine has had the voter answer first.
 		}
-		proto.Reset(m)
-		proto.Merge(m, old)
-	}
-	r, ended := readerAt(t, b.Cluster, "alice", l.serve(t, b.Cluster, "liar").address, b.Voters[1].Address), make(chan error, 1)
-	ctx := b.Context()
-	go func() {
-		for _, err := range r.Movements(ctx, []uint64{10, 11}, from) {
-			ended <- err
-			return
-		}
-	}()
-	select {
-	case <-asked:
-	case <-time.After(10 * time.Second): // A slow machine has had the voter answer first.
-	}
-	b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
-	testkit.Must(t, <-ended)
+		b.book(b.admin, ledger.Transfer{From: 1, To: 10, Amount: 1}, "")
+		testkit.Must(t, <-ended)
+	})
 }
 
 func TestAStatementLeavesALearnerWhosePagesOverlap(t *testing.T) {

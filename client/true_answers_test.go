@@ -11,6 +11,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -34,36 +35,40 @@ func TestEqualAnswersOfTwoIndexesAreNoAgreement(t *testing.T) {
 }
 
 func TestABookingThatFailsIsNotOKAndItsIDSettlesIt(t *testing.T) {
-	b := startBank(t)
-	payment := rent("R", time.Now())
-	_, err := b.admin.FindReference(b.Context(), "", ledger.Reference{Text: "R"}, barrier)
-	if !errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), "may still book it") {
-		t.Errorf("before it is booked: %v", err)
-	}
-	closed := b.Client("admin")
-	closed.Close()
-	failed, err := closed.Book(b.Context(), payment, "")
-	if err == nil || failed.Outcome.Code.Booked() {
-		t.Fatalf("%v, %v", failed.Outcome.Code, err)
-	}
-	first := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
-	again := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
-	if first.ID != failed.ID || again.Index != first.Index || again.Outcome.Code != ledger.OK {
-		t.Errorf("%+v, and then %+v", first, again)
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		payment := rent("R", time.Now())
+		_, err := b.admin.FindReference(b.Context(), "", ledger.Reference{Text: "R"}, barrier)
+		if !errors.Is(err, client.ErrNotFound) || !strings.Contains(err.Error(), "may still book it") {
+			t.Errorf("before it is booked: %v", err)
+		}
+		closed := b.Client("admin")
+		closed.Close()
+		failed, err := closed.Book(b.Context(), payment, "")
+		if err == nil || failed.Outcome.Code.Booked() {
+			t.Fatalf("%v, %v", failed.Outcome.Code, err)
+		}
+		first := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
+		again := logtest.Must(b.admin.BookAs(b.Context(), failed.ID, payment, ""))
+		if first.ID != failed.ID || again.Index != first.Index || again.Outcome.Code != ledger.OK {
+			t.Errorf("%+v, and then %+v", first, again)
+		}
+	})
 }
 
 func TestAReadThatCannotBeMeantIsRefused(t *testing.T) {
-	b := startBank(t)
-	negative := client.Freshness{MaxStaleness: -time.Second}
-	_, balance := b.alice.Balance(b.Context(), 10, negative)
-	_, certificate := b.alice.Certificate(b.Context(), negative)
-	_, _, statement := b.statement(b.alice.Reader, client.StatementQuery{Account: 10, Since: client.Point{Index: 202701}}, barrier)
-	for what, err := range map[string]error{"a balance of negative age": balance, "a certificate of negative age": certificate, "a statement past the end": statement} {
-		if !errors.Is(err, client.ErrInvalid) {
-			t.Errorf("%s: %v", what, err)
+	testcluster.Simulate(t, func(t *testing.T) {
+		b := startBank(t)
+		negative := client.Freshness{MaxStaleness: -time.Second}
+		_, balance := b.alice.Balance(b.Context(), 10, negative)
+		_, certificate := b.alice.Certificate(b.Context(), negative)
+		_, _, statement := b.statement(b.alice.Reader, client.StatementQuery{Account: 10, Since: client.Point{Index: 202701}}, barrier)
+		for what, err := range map[string]error{"a balance of negative age": balance, "a certificate of negative age": certificate, "a statement past the end": statement} {
+			if !errors.Is(err, client.ErrInvalid) {
+				t.Errorf("%s: %v", what, err)
+			}
 		}
-	}
+	})
 }
 
 func TestAMovementThatIsHiddenOnOneNodesWordSaysSo(t *testing.T) {

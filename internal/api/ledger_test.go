@@ -220,34 +220,35 @@ func TestAReadAtTheVoterThatGaveTheReceiptSeesTheCommand(t *testing.T) {
 }
 
 func TestAuditQueriesWorkOverPlainJSON(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
-	admin := c.Client("admin")
-	var last uint64
-	for _, command := range []ledger.Command{
-		ledger.Open{Account: 0, Count: 2, Issuing: true, Asset: "EUR"},
-		ledger.Open{Account: 7},
-		ledger.Referenced{Reference: ledger.Reference{Text: "hotel"}, Command: ledger.Hold{From: 0, To: 1, Amount: 9, Timeout: time.Hour}},
-		ledger.Post{Hold: ledger.HoldID{Reference: "hotel"}, Amount: 4},
-	} {
-		last = logtest.Must(admin.Book(c.Context(), command, "")).Index
-	}
-	for _, call := range [][3]string{
-		{"LogService/Tail", fmt.Sprintf(`{"from": %d, "until": %d, "postings": true}`, last, last+1), `"postings":[` +
-			`{"account":"0","amount":"-4","asset":"EUR","counterparty":"1","balance":"-4","held":"0"},` +
-			`{"account":"1","amount":"4","asset":"EUR","counterparty":"0","balance":"4","held":"0"}],"reference":"hotel"`},
-		{"LogService/Tail", `{"postings": true, "packed": true}`, "invalid_argument"},
-		{"LedgerService/GetHistory", `{"account": 1, "limit": 1}`, `"counterparty":"0"`},
-		{"LedgerService/ListAccounts", `{"limit": 1, "start": 1}`, fmt.Sprintf(`"balance":"4","last":"%d","asset":"EUR"}],"next":"2"`, last)},
-		{"LedgerService/ListAccounts", `{"asset": ""}`, `"accounts":[{"number":"7"`},
-		{"LedgerService/ListAccounts", `{"numbers": [5, 7]}`, `"accounts":[{"number":"7"`},
-		{"LedgerService/ListAccounts", `{"numbers": [7], "owner": "admin"}`, "invalid_argument"},
-		{"LedgerService/ListAccounts", `{"atIndex": 3}`, "unavailable"},
-	} {
-		_, answer := postJSON(t, c, "/tally.v1."+call[0], []byte(call[1]))
-		zeros := strings.NewReplacer(`"more":0,"leg":0,`, "", `,"held":"0","credit":"0","frozen":false,"closed":false`, "")
-		if !strings.Contains(zeros.Replace(strings.ReplaceAll(answer, " ", "")), call[2]) {
-			t.Errorf("%s of %s gives %s", call[0], call[1], answer)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{})
+		admin := c.Client("admin")
+		var last uint64
+		for _, command := range []ledger.Command{
+			ledger.Open{Account: 0, Count: 2, Issuing: true, Asset: "EUR"},
+			ledger.Open{Account: 7},
+			ledger.Referenced{Reference: ledger.Reference{Text: "hotel"}, Command: ledger.Hold{From: 0, To: 1, Amount: 9, Timeout: time.Hour}},
+			ledger.Post{Hold: ledger.HoldID{Reference: "hotel"}, Amount: 4},
+		} {
+			last = logtest.Must(admin.Book(c.Context(), command, "")).Index
 		}
-	}
+		for _, call := range [][3]string{
+			{"LogService/Tail", fmt.Sprintf(`{"from": %d, "until": %d, "postings": true}`, last, last+1), `"postings":[` +
+				`{"account":"0","amount":"-4","asset":"EUR","counterparty":"1","balance":"-4","held":"0"},` +
+				`{"account":"1","amount":"4","asset":"EUR","counterparty":"0","balance":"4","held":"0"}],"reference":"hotel"`},
+			{"LogService/Tail", `{"postings": true, "packed": true}`, "invalid_argument"},
+			{"LedgerService/GetHistory", `{"account": 1, "limit": 1}`, `"counterparty":"0"`},
+			{"LedgerService/ListAccounts", `{"limit": 1, "start": 1}`, fmt.Sprintf(`"balance":"4","last":"%d","asset":"EUR"}],"next":"2"`, last)},
+			{"LedgerService/ListAccounts", `{"asset": ""}`, `"accounts":[{"number":"7"`},
+			{"LedgerService/ListAccounts", `{"numbers": [5, 7]}`, `"accounts":[{"number":"7"`},
+			{"LedgerService/ListAccounts", `{"numbers": [7], "owner": "admin"}`, "invalid_argument"},
+			{"LedgerService/ListAccounts", `{"atIndex": 3}`, "unavailable"},
+		} {
+			_, answer := postJSON(t, c, "/tally.v1."+call[0], []byte(call[1]))
+			zeros := strings.NewReplacer(`"more":0,"leg":0,`, "", `,"held":"0","credit":"0","frozen":false,"closed":false`, "")
+			if !strings.Contains(zeros.Replace(strings.ReplaceAll(answer, " ", "")), call[2]) {
+				t.Errorf("%s of %s gives %s", call[0], call[1], answer)
+			}
+		}
+	})
 }

@@ -136,61 +136,62 @@ func TestEveryRoleIsRefusedWhatItMayNotDo(t *testing.T) {
 }
 
 func TestAClientReadsOnlyItsOwn(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob", "carol"}})
-	ctx, admin, alice, bob := c.Context(), c.Client("admin"), c.Client("alice"), c.Client("bob")
-	submit := func(by *client.Client, command ledger.Command) client.Receipt {
-		t.Helper()
-		receipt, err := by.Submit(ctx, client.LedgerCommand(command, "private"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		return receipt
-	}
-	issuing := submit(admin, ledger.Open{Account: 1, Issuing: true})
-	submit(admin, ledger.Open{Account: 2, Owner: "alice", Amount: 50, From: 1})
-	submit(bob, ledger.Open{Account: 3})
-	paid := submit(alice, ledger.Transfer{From: 2, To: 3, Amount: 5})
-	fresh := paid.Fresh()
-
-	reads := map[string]func(*client.Client) error{
-		"balance": func(by *client.Client) error { return second(by.Balance(ctx, 2, fresh)) },
-		"query":   func(by *client.Client) error { return second(by.Query(ctx, ledger.AccountQuery(2), fresh)) },
-		"history": func(by *client.Client) error { return second(by.History(ctx, client.HistoryQuery{Account: 2}, fresh)) },
-		"entry":   func(by *client.Client) error { return second(by.Entry(ctx, paid.Index, fresh)) },
-		"lookup":  func(by *client.Client) error { return second(by.Lookup(ctx, paid.ID, fresh)) },
-		"proof":   func(by *client.Client) error { return second(by.ProveInclusion(ctx, paid.Index, fresh)) },
-		"result": func(by *client.Client) error {
-			if _, err := by.ProveResult(ctx, paid.Index); !errors.Is(err, client.ErrUnproved) {
-				return err
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "bob", "carol"}})
+		ctx, admin, alice, bob := c.Context(), c.Client("admin"), c.Client("alice"), c.Client("bob")
+		submit := func(by *client.Client, command ledger.Command) client.Receipt {
+			t.Helper()
+			receipt, err := by.Submit(ctx, client.LedgerCommand(command, "private"))
+			if err != nil {
+				t.Fatal(err)
 			}
-			return nil
-		},
-	}
-	carol, toThePayee := c.Client("carol"), map[string]error{"balance": client.ErrDenied, "query": client.ErrDenied, "history": client.ErrDenied}
-	for name, read := range reads {
-		if err := errors.Join(read(alice), read(admin)); err != nil {
-			t.Errorf("the owner and a reader read the %s: %v", name, err)
+			return receipt
 		}
-		if err := read(carol); !errors.Is(err, client.ErrDenied) {
-			t.Errorf("another client reads the %s: %v", name, err)
-		}
-		if err := read(bob); !errors.Is(err, toThePayee[name]) {
-			t.Errorf("the payee reads the %s: %v", name, err)
-		}
-	}
+		issuing := submit(admin, ledger.Open{Account: 1, Issuing: true})
+		submit(admin, ledger.Open{Account: 2, Owner: "alice", Amount: 50, From: 1})
+		submit(bob, ledger.Open{Account: 3})
+		paid := submit(alice, ledger.Transfer{From: 2, To: 3, Amount: 5})
+		fresh := paid.Fresh()
 
-	// A payee sees the payment in its own history, and cannot start that history at somebody else's entry.
-	page, err := bob.History(ctx, client.HistoryQuery{Account: 3, Memos: true}, fresh)
-	if err != nil || len(page.Movements) != 2 || page.Movements[0].ID != paid.ID {
-		t.Errorf("the payee's history: %+v, %v", page, err)
-	}
-	if _, err := bob.History(ctx, client.HistoryQuery{Account: 3, Start: &issuing.Index}, fresh); !errors.Is(err, client.ErrInvalid) {
-		t.Errorf("a history that starts at another account's entry: %v", err)
-	}
-	if result, _ := ledger.ParseResult(submit(bob, ledger.Transfer{From: 2, To: 3, Amount: 5}).Result); result.Code != ledger.Denied {
-		t.Errorf("a debit of another's account gives %v", result.Code)
-	}
+		reads := map[string]func(*client.Client) error{
+			"balance": func(by *client.Client) error { return second(by.Balance(ctx, 2, fresh)) },
+			"query":   func(by *client.Client) error { return second(by.Query(ctx, ledger.AccountQuery(2), fresh)) },
+			"history": func(by *client.Client) error { return second(by.History(ctx, client.HistoryQuery{Account: 2}, fresh)) },
+			"entry":   func(by *client.Client) error { return second(by.Entry(ctx, paid.Index, fresh)) },
+			"lookup":  func(by *client.Client) error { return second(by.Lookup(ctx, paid.ID, fresh)) },
+			"proof":   func(by *client.Client) error { return second(by.ProveInclusion(ctx, paid.Index, fresh)) },
+			"result": func(by *client.Client) error {
+				if _, err := by.ProveResult(ctx, paid.Index); !errors.Is(err, client.ErrUnproved) {
+					return err
+				}
+				return nil
+			},
+		}
+		carol, toThePayee := c.Client("carol"), map[string]error{"balance": client.ErrDenied, "query": client.ErrDenied, "history": client.ErrDenied}
+		for name, read := range reads {
+			if err := errors.Join(read(alice), read(admin)); err != nil {
+				t.Errorf("the owner and a reader read the %s: %v", name, err)
+			}
+			if err := read(carol); !errors.Is(err, client.ErrDenied) {
+				t.Errorf("another client reads the %s: %v", name, err)
+			}
+			if err := read(bob); !errors.Is(err, toThePayee[name]) {
+				t.Errorf("the payee reads the %s: %v", name, err)
+			}
+		}
+
+		// A payee sees the payment in its own history, and cannot start that history at somebody else's entry.
+		page, err := bob.History(ctx, client.HistoryQuery{Account: 3, Memos: true}, fresh)
+		if err != nil || len(page.Movements) != 2 || page.Movements[0].ID != paid.ID {
+			t.Errorf("the payee's history: %+v, %v", page, err)
+		}
+		if _, err := bob.History(ctx, client.HistoryQuery{Account: 3, Start: &issuing.Index}, fresh); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a history that starts at another account's entry: %v", err)
+		}
+		if result, _ := ledger.ParseResult(submit(bob, ledger.Transfer{From: 2, To: 3, Amount: 5}).Result); result.Code != ledger.Denied {
+			t.Errorf("a debit of another's account gives %v", result.Code)
+		}
+	})
 }
 
 func second[T any](_ T, err error) error { return err }

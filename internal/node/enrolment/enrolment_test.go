@@ -138,69 +138,73 @@ func TestHoldersEnrolRotateAndAreRevokedUnderLoadWithNoFileCopied(t *testing.T) 
 }
 
 func TestATokenIsSpentOnceAndNamesStayUnique(t *testing.T) {
-	c := start(t)
-	replaced, token := c.Invite("alice", "--role", "client"), c.Invite("alice", "--role", "client")
-	folder := t.TempDir()
-	c.MustFail(exitFailed, []string{"join", replaced, folder}, "replaced or revoked")
-	c.MustFail(exitUsage, []string{"join", token[:len(token)-3], folder}, "cut short")
-	key, err := os.ReadFile(filepath.Join(folder, "joining.key"))
-	testkit.Must(t, err)
-	c.MustRun("join", " "+token[:70]+"\r\n"+token[70:]+"\n", folder)
-	c.MustFail(exitFailed, []string{"join", token, folder}, "already holds a credential")
-	c.MustFail(exitFailed, []string{"join", token, t.TempDir()}, "used already")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := start(t)
+		replaced, token := c.Invite("alice", "--role", "client"), c.Invite("alice", "--role", "client")
+		folder := t.TempDir()
+		c.MustFail(exitFailed, []string{"join", replaced, folder}, "replaced or revoked")
+		c.MustFail(exitUsage, []string{"join", token[:len(token)-3], folder}, "cut short")
+		key, err := os.ReadFile(filepath.Join(folder, "joining.key"))
+		testkit.Must(t, err)
+		c.MustRun("join", " "+token[:70]+"\r\n"+token[70:]+"\n", folder)
+		c.MustFail(exitFailed, []string{"join", token, folder}, "already holds a credential")
+		c.MustFail(exitFailed, []string{"join", token, t.TempDir()}, "used already")
 
-	// A join that was cut off before its answer came is run again.
-	testkit.Must(t, errors.Join(os.Remove(filepath.Join(folder, config.CredentialFile)), os.WriteFile(filepath.Join(folder, "joining.key"), key, 0o600)))
-	c.MustRun("join", token, folder)
-	c.MustRun("--connection", folder, "submit", "hello")
-	c.MustFail(exitFailed, []string{"--connection", folder, "credentials", "invite", "eve", "--role", "admin"}, "role admin")
+		// A join that was cut off before its answer came is run again.
+		testkit.Must(t, errors.Join(os.Remove(filepath.Join(folder, config.CredentialFile)), os.WriteFile(filepath.Join(folder, "joining.key"), key, 0o600)))
+		c.MustRun("join", token, folder)
+		c.MustRun("--connection", folder, "submit", "hello")
+		c.MustFail(exitFailed, []string{"--connection", folder, "credentials", "invite", "eve", "--role", "admin"}, "role admin")
 
-	for _, name := range []string{"alice", "admin", "b"} {
-		c.MustFail(exitFailed, []string{"credentials", "invite", name, "--role", "client"}, "already has a credential")
-	}
-	c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "issue", "alice", "--role", "client"}, "already has a credential")
-	c.atBank("issue", "carol", "--role", "client")
-	c.MustFail(exitFailed, []string{"credentials", "invite", "carol", "--role", "client"}, "already has a credential")
-	c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "revoke", "alcie"}, "no holder")
-
-	c.MustRun("credentials", "revoke", "carol")
-	c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "renew", "carol"}, "no credential to renew")
-	c.MustRun("credentials", "revoke", "alice")
-	c.MustFail(exitFailed, []string{"credentials", "invite", "alice", "--role", "client"}, "--same-holder")
-	again := t.TempDir()
-	c.MustRun("join", c.Invite("alice", "--role", "client", "--same-holder"), again)
-	c.MustRun("--connection", again, "submit", "back")
-	c.awaitRefusedBy(folder, c.Voters...)
-
-	late := c.Invite("dave", "--role", "reader", "--valid", "1s")
-	c.Await(func() error {
-		if !strings.Contains(c.MustRun("credentials", "holders"), "lapsed") {
-			return errors.New("the token has not lapsed")
+		for _, name := range []string{"alice", "admin", "b"} {
+			c.MustFail(exitFailed, []string{"credentials", "invite", name, "--role", "client"}, "already has a credential")
 		}
-		return nil
+		c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "issue", "alice", "--role", "client"}, "already has a credential")
+		c.atBank("issue", "carol", "--role", "client")
+		c.MustFail(exitFailed, []string{"credentials", "invite", "carol", "--role", "client"}, "already has a credential")
+		c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "revoke", "alcie"}, "no holder")
+
+		c.MustRun("credentials", "revoke", "carol")
+		c.MustFail(exitFailed, []string{"credentials", "--dir", c.bank, "renew", "carol"}, "no credential to renew")
+		c.MustRun("credentials", "revoke", "alice")
+		c.MustFail(exitFailed, []string{"credentials", "invite", "alice", "--role", "client"}, "--same-holder")
+		again := t.TempDir()
+		c.MustRun("join", c.Invite("alice", "--role", "client", "--same-holder"), again)
+		c.MustRun("--connection", again, "submit", "back")
+		c.awaitRefusedBy(folder, c.Voters...)
+
+		late := c.Invite("dave", "--role", "reader", "--valid", "1s")
+		c.Await(func() error {
+			if !strings.Contains(c.MustRun("credentials", "holders"), "lapsed") {
+				return errors.New("the token has not lapsed")
+			}
+			return nil
+		})
+		time.Sleep(time.Second) // tokens end on a whole second
+		c.MustFail(exitFailed, []string{"join", late, t.TempDir()}, "token expired")
 	})
-	time.Sleep(time.Second) // tokens end on a whole second
-	c.MustFail(exitFailed, []string{"join", late, t.TempDir()}, "token expired")
 }
 
 func TestAnIssuingKeyMintsNobody(t *testing.T) {
-	c := start(t)
-	data, err := os.ReadFile(filepath.Join(c.Voters[0].DataDir, "issuer-1.pem"))
-	testkit.Must(t, err)
-	issuer, err := pki.ParseIssuer(data)
-	testkit.Must(t, err)
-	for _, name := range []string{"admin", "alice"} {
-		folder := c.JoinUser(name+"-folder", pki.Admin)
-		key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := start(t)
+		data, err := os.ReadFile(filepath.Join(c.Voters[0].DataDir, "issuer-1.pem"))
 		testkit.Must(t, err)
-		request := pki.Request{Identity: pki.Identity{Name: name, Roles: pki.Admin}}
-		minted, err := issuer.Certify(request, key.Public(), nil, time.Now().Add(-time.Hour), time.Now().Add(time.Hour))
+		issuer, err := pki.ParseIssuer(data)
 		testkit.Must(t, err)
-		testkit.Must(t, pki.WriteCredential(filepath.Join(folder, config.CredentialFile), minted, key))
-		for _, n := range c.Voters {
-			c.MustFail(exitUnhealthy, []string{"--connection", folder, "health", n.Address}, "refused this credential")
+		for _, name := range []string{"admin", "alice"} {
+			folder := c.JoinUser(name+"-folder", pki.Admin)
+			key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+			testkit.Must(t, err)
+			request := pki.Request{Identity: pki.Identity{Name: name, Roles: pki.Admin}}
+			minted, err := issuer.Certify(request, key.Public(), nil, time.Now().Add(-time.Hour), time.Now().Add(time.Hour))
+			testkit.Must(t, err)
+			testkit.Must(t, pki.WriteCredential(filepath.Join(folder, config.CredentialFile), minted, key))
+			for _, n := range c.Voters {
+				c.MustFail(exitUnhealthy, []string{"--connection", folder, "health", n.Address}, "refused this credential")
+			}
 		}
-	}
+	})
 }
 
 func TestTheCAFileRevokesAnEnrolledNameWhileTheLogIsStopped(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
+	"tally/internal/testing/kit/testcluster"
 )
 
 func TestARotationWaitsForTheNewKeyOfANameThatOnceEnrolled(t *testing.T) {
@@ -27,14 +28,16 @@ func TestARotationWaitsForTheNewKeyOfANameThatOnceEnrolled(t *testing.T) {
 }
 
 func TestTheOnlyAdminIsNotRevokedByWayOfTheFolder(t *testing.T) {
-	c := start(t)
-	c.failsAtBank(exitFailed, "revoke admin", "cannot revoke itself")
-	c.issue("alice")
-	c.MustRun("submit", "after the refusal")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := start(t)
+		c.failsAtBank(exitFailed, "revoke admin", "cannot revoke itself")
+		c.issue("alice")
+		c.MustRun("submit", "after the refusal")
 
-	c.atBank("revoke", "admin", "--connection", "nowhere")
-	c.failsAtBank(exitFailed, "publish", "cannot revoke itself")
-	c.MustRun("submit", "after the second")
+		c.atBank("revoke", "admin", "--connection", "nowhere")
+		c.failsAtBank(exitFailed, "publish", "cannot revoke itself")
+		c.MustRun("submit", "after the second")
+	})
 }
 
 func TestAnEnrolledHolderKeepsANameThatTheFolderIssuedForOtherRoles(t *testing.T) {
@@ -95,11 +98,13 @@ func TestAUserWithAReadOnlyFolderGetsThroughARotation(t *testing.T) {
 }
 
 func TestARenewalMendsACertificateThatStartsInTheFuture(t *testing.T) {
-	c := start(t)
-	c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
-	c.failsAtBank(exitFailed, "renew alice --connection nowhere", "must be logged")
-	c.atBank("renew", "alice")
-	c.MustRun("--connection", c.copyOf(filepath.Join(c.bank, "users", "alice")), "submit", "today")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := start(t)
+		c.redate(c.issue("alice"), func(certificate *x509.Certificate) { certificate.NotBefore = certificate.NotBefore.AddDate(0, 0, 30) })
+		c.failsAtBank(exitFailed, "renew alice --connection nowhere", "must be logged")
+		c.atBank("renew", "alice")
+		c.MustRun("--connection", c.copyOf(filepath.Join(c.bank, "users", "alice")), "submit", "today")
+	})
 }
 
 func TestAUserWithAReadOnlyCredentialGetsThroughARotation(t *testing.T) {

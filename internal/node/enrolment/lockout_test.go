@@ -33,17 +33,19 @@ func editJSON[T any](t *testing.T, path string, edit func(*T)) {
 }
 
 func TestAnOldCopyOfTheFolderBeginsNoSecondRotation(t *testing.T) {
-	c := startPlain(t)
-	old := cluster{c.Cluster, t, c.copyOf(c.bank)}
-	c.atBank("rotate-ca", "begin")
-	before := logtest.Must(os.ReadFile(filepath.Join(old.bank, pki.AuthorityFile)))
-	old.failsAtBank(exitFailed, "rotate-ca begin", "newest copy")
-	if !bytes.Equal(before, logtest.Must(os.ReadFile(filepath.Join(old.bank, pki.AuthorityFile)))) {
-		t.Error("the copy has changed")
-	}
-	// Nor is a root logged that the copy has made while it could not ask.
-	c.MustRun("credentials", "--dir", old.bank, "--connection", "nowhere", "rotate-ca", "begin")
-	old.failsAtBank(exitFailed, "publish", "newest copy")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startPlain(t)
+		old := cluster{c.Cluster, t, c.copyOf(c.bank)}
+		c.atBank("rotate-ca", "begin")
+		before := logtest.Must(os.ReadFile(filepath.Join(old.bank, pki.AuthorityFile)))
+		old.failsAtBank(exitFailed, "rotate-ca begin", "newest copy")
+		if !bytes.Equal(before, logtest.Must(os.ReadFile(filepath.Join(old.bank, pki.AuthorityFile)))) {
+			t.Error("the copy has changed")
+		}
+		// Nor is a root logged that the copy has made while it could not ask.
+		c.MustRun("credentials", "--dir", old.bank, "--connection", "nowhere", "rotate-ca", "begin")
+		old.failsAtBank(exitFailed, "publish", "newest copy")
+	})
 }
 
 func TestARotationIsNotFinishedWhileAVoterUsesTheOldRoot(t *testing.T) {

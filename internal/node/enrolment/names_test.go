@@ -63,15 +63,17 @@ func TestANewClusterTakesAnOwnerAfterItsNameWithAPlus(t *testing.T) {
 }
 
 func TestATokenForAnUnusedNameEndsWhenANameWithAPlusActsForIt(t *testing.T) {
-	c := start(t)
-	for owner, verb := range map[string]string{"fay": "issue", "gus": "invite"} {
-		token := c.Invite(owner, "--role", "client")
-		c.atBank(verb, owner+"+x", "--role", "client")
-		c.MustFail(exitFailed, []string{"join", token, filepath.Join(t.TempDir(), owner)}, "--same-holder")
-		token = c.Invite(owner, "--role", "client", "--same-holder")
-		c.atBank("issue", owner+"+y", "--role", "client")
-		c.MustRun("join", token, filepath.Join(t.TempDir(), owner))
-	}
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := start(t)
+		for owner, verb := range map[string]string{"fay": "issue", "gus": "invite"} {
+			token := c.Invite(owner, "--role", "client")
+			c.atBank(verb, owner+"+x", "--role", "client")
+			c.MustFail(exitFailed, []string{"join", token, filepath.Join(t.TempDir(), owner)}, "--same-holder")
+			token = c.Invite(owner, "--role", "client", "--same-holder")
+			c.atBank("issue", owner+"+y", "--role", "client")
+			c.MustRun("join", token, filepath.Join(t.TempDir(), owner))
+		}
+	})
 }
 
 func TestAFormerOwnersAccountsGoOnlyToTheSameHolderUnderANameWithAPlus(t *testing.T) {

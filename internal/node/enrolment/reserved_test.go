@@ -14,14 +14,16 @@ import (
 )
 
 func TestANameThatOneCopyOfTheFolderHasReservedIsRefusedToAnother(t *testing.T) {
-	c := startWith(t, testcluster.Options{FourthRules: true}) // Later rules reserve nothing, and the next test covers both.
-	other, obstacle := cluster{c.Cluster, t, c.copyOf(c.bank)}, filepath.Join(c.bank, "users", "bob")
-	testkit.Must(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
-	testkit.Must(t, os.WriteFile(obstacle, nil, 0o600)) // So the first gets no further than the reservation.
-	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
-	other.failsAtBank(exitFailed, "issue bob --role client", "already has a credential")
-	testkit.Must(t, os.Remove(obstacle))
-	c.issue("bob")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startWith(t, testcluster.Options{FourthRules: true}) // Later rules reserve nothing, and the next test covers both.
+		other, obstacle := cluster{c.Cluster, t, c.copyOf(c.bank)}, filepath.Join(c.bank, "users", "bob")
+		testkit.Must(t, os.MkdirAll(filepath.Dir(obstacle), 0o700))
+		testkit.Must(t, os.WriteFile(obstacle, nil, 0o600)) // So the first gets no further than the reservation.
+		c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
+		other.failsAtBank(exitFailed, "issue bob --role client", "already has a credential")
+		testkit.Must(t, os.Remove(obstacle))
+		c.issue("bob")
+	})
 }
 
 func TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds(t *testing.T) {
@@ -50,11 +52,13 @@ func TestOfTwoCopiesOfTheFolderThatIssueANameAtOnceOneSucceeds(t *testing.T) {
 }
 
 func TestARevocationFreesAReservedName(t *testing.T) {
-	c := startWith(t, testcluster.Options{FourthRules: true})
-	c.atBank("delegate")
-	testkit.Must(t, os.MkdirAll(filepath.Join(c.bank, "users"), 0o700))
-	testkit.Must(t, os.WriteFile(filepath.Join(c.bank, "users", "bob"), nil, 0o600))
-	c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
-	c.MustRun("credentials", "revoke", "bob")
-	c.Invite("bob", "--role", "client", "--same-holder")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := startWith(t, testcluster.Options{FourthRules: true})
+		c.atBank("delegate")
+		testkit.Must(t, os.MkdirAll(filepath.Join(c.bank, "users"), 0o700))
+		testkit.Must(t, os.WriteFile(filepath.Join(c.bank, "users", "bob"), nil, 0o600))
+		c.failsAtBank(exitFailed, "issue bob --role client", "not a directory")
+		c.MustRun("credentials", "revoke", "bob")
+		c.Invite("bob", "--role", "client", "--same-holder")
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
@@ -19,17 +20,24 @@ import (
 	"tally/internal/testing/kit/memnet"
 )
 
+// longest is the real time after which a simulated test counts as hung, since none of its own timeouts would ever end it. Most take two seconds.
+const longest = 15 * time.Minute
+
 var networks sync.Map // of the tests that run inside Simulate
 
 // Simulate runs a test in parallel with others, under testing/synctest. The clusters that it makes run in this process, on a network in memory and on real files.
 // The clock moves only when every goroutine waits, so a busy machine makes the test slower, and no timeout earlier.
 //
-// Any t.Run goes around it. The test cannot kill or pause a node, start a branch, or use a real socket.
+// Any t.Run goes around it. The test cannot kill or pause a node, start a branch, or use a real socket: see [Cluster.Dial] and [Cluster.Listen].
 // Voters talk as they do through a proxy, with no UDP, and no sweep reads a client's connection.
 func Simulate(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	t.Parallel()
 	awaitPlace(t)
+	defer time.AfterFunc(longest, func() {
+		debug.SetTraceback("all")
+		panic(t.Name() + " hangs. If a goroutine of its bubble waits for a sync.Mutex or sync.Once whose holder waits for the clock, use a channel or a wait.Mutex there.")
+	}).Stop()
 	// Files keep their real times. From a day ahead they all look old, however long the test takes.
 	begin := time.Now().Add(24 * time.Hour)
 	synctest.Test(t, func(t *testing.T) {
