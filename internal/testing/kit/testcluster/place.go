@@ -19,7 +19,7 @@ import (
 // the number of cores, and hundreds of nodes that sync to one disk stall each other for seconds.
 func places() int {
 	if testkit.RaceDetector {
-		return max(runtime.NumCPU()/2, 1)
+		return max(runtime.NumCPU()/3, 1) // Three voters and their notaries need that much under the detector.
 	}
 	return min(2*runtime.NumCPU(), 32)
 }
