@@ -11,6 +11,7 @@ Nothing was lost, paid twice or forked. The changelog's steps were wrong in [fou
 | Pruned voters of either build lost their snapshots beside the other build, one at a time and all three together. | Each came back and voted. |
 | A cluster of 9981875a with 14,602 dated references, nearly all forgotten, and a hold with no reference. `upgrade finish` was killed six times, and voters were killed between the runs. | The hold stopped both programs' `upgrade finish`. 37 old bills under a new date or none paid nothing. Older holds ended by their references. |
 | The same, with a pack missing, a byte of it flipped, and the whole archive away. | `--dry-run` named the entries and exited 4 each time. |
+| The same with a pack lost for good, `--without-entries` and three `--notary`, killed three times. | It finished. Of five old bills, only the one in the waived range was paid again, as the runbook warns. Each run waited one `--timeout` at the hole. |
 | About 70 commands in the sixth release's style, by both programs, before and after the switch, compared by exit code and JSON fields. | After the switch only the changelog's changes showed. Both programs verified all receipts and statements. |
 | A hold of 8 s across the switch, a learner that was left behind, and a voter that was started on the old build afterwards. | The hold ended, and both nodes caught up on the new build. |
 
