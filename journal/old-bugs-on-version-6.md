@@ -17,9 +17,12 @@ They ran three at a time on six shared cores, each in a network namespace of its
 
 | verdict | last run at | count | scripts |
 |---|---|---|---|
-| right | f1ccbe76 | 66 | answers-1, answers-2, copies-1, drills-1, drills-2, drills-3, drills-4, drills-7, drills-10, forks-1, forks-2, forks-3, forks-4, forks-5, forks-6, forks-7, forks-8, forks-9, forks-10, forks-11, forks-12, forks-13, forks-14, forks-15, forks-16, forks-17, guards-1, guards-2, guards-5, guards-6, history-1, history-2, inventory-5, inventory-30, inventory-45, inventory-47, liars-2, liars-4, liars-5, liars-6, liars-8, payments-1, payments-2, payments-3, public-96, public-100, review-1, review-2, review-3, review-4, review-5, strain-1, tellers-1, tellers-2, tellers-3, tellers-4, tellers-5, tellers-6, tellers-7, tellers-9, tellers-10, world-1, world-2, world-3, world-report45, world-report84 |
-| right | 83c69d61 | 20 | answers-3, drills-5, drills-6, drills-8, drills-9, history-3, history-4, liars-1, liars-3, liars-7, review-6, strain-2, strain-3, strain-4, strain-5, tellers-8, world-report85, world-report86, world-report88, world-report94 |
-| NOTRUN | f1ccbe76 | 2 | guards-3, guards-4 |
+| right | f1ccbe76 | 67 | answers-1, answers-2, copies-1, drills-1, drills-2, drills-3, drills-4, drills-7, drills-10, forks-1, forks-2, forks-3, forks-4, forks-5, forks-6, forks-7, forks-8, forks-9, forks-10, forks-11, forks-12, forks-13, forks-14, forks-15, forks-16, forks-17, guards-1, guards-2, guards-5, guards-6, history-1, history-2, inventory-5, inventory-30, inventory-45, inventory-47, liars-2, liars-4, liars-5, liars-6, liars-7, liars-8, payments-1, payments-2, payments-3, public-96, public-100, review-1, review-2, review-3, review-4, review-5, strain-1, tellers-1, tellers-2, tellers-3, tellers-4, tellers-5, tellers-6, tellers-7, tellers-9, tellers-10, world-1, world-2, world-3, world-report45, world-report84 |
+| right | 83c69d61 | 19 | answers-3, drills-5, drills-6, drills-8, drills-9, history-3, history-4, liars-1, liars-3, review-6, strain-2, strain-3, strain-4, strain-5, tellers-8, world-report85, world-report86, world-report88, world-report94 |
+| not set up | f1ccbe76 | 2 | guards-3, guards-4 |
+
+All 88 were right once, at afd4f105 or later. A second pass began at f1ccbe76, and time ran out before its end.
+In it, guards-3 and guards-4 ended on timeouts, when the load average of the 32-core host was over 200. They were not run again, so that cause is not proved. Both were right at 83c69d61.
 
 These variants ran too:
 
