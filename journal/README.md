@@ -203,6 +203,8 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [overlapping-faults](overlapping-faults.md) | What those scenarios found | |
 | [independent-check](independent-check.md) | The checker that shares no code with the product, and its first bugs | |
 | [outside-check](outside-check.md) | That checker, extended to packets, permits and the ledger's second rules | |
+| [testing-nodes](testing-nodes.md) | A model tries to break the nodes under rules 6 | |
+| [old-bugs-on-version-6](old-bugs-on-version-6.md) | The old bugs' scripts on version 6 | |
 | [testing-payments](testing-payments.md) | Trying to be paid twice, and the ways that worked | **In part replaced.** Files go [by their references](files-by-reference.md). |
 | [testing-files](testing-files.md) | Trying to make a file pay twice or wrongly, under version 6 | |
 | [testing-batches-under-faults](testing-batches-under-faults.md) | Two checkers kill, edit and double files while nodes fail | **In part replaced.** Files go [by their references](files-by-reference.md). |

@@ -53,3 +53,14 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | ca06da9d | Passed in 1,583 s, at a load of up to 470 | [ci-8](bugs/ci-8.md) and [ci-9](bugs/ci-9.md) have what was repeated beside it |
 | a9926e2a | Passed in 1,419 s | |
 | cc340f82 | Stopped after its lane of tests, for a later commit. Nothing had failed | |
+
+## Since the merge
+Test clusters now have notaries by default, the gate draws no fresh inputs for the fuzzers, and `tools/hunt.sh` loops the cluster tests. 33 tests run [under a simulated clock](simulated-clusters.md).
+The default showed two small bugs at once, standbys-1 and stages-1. The hunt's first 23 jobs had five failures, and each was a test that another change had outdated.
+
+| commit | outcome | cause |
+|---|---|---|
+| 43d5c995, each lane once | Failed | Two findings of linters, a dead link, a test that needed the stream of movements, [the admission window](admission-by-rate.md#a-lane-that-is-swamped), and likely [lenders-1](bugs/lenders-1.md) |
+| The lanes of tests and linters, at a load of up to 530 on 32 cores | Failed | Twelve tests were outdated by version 6 or had a dead link. One met [away-1](bugs/away-1.md), a bug of the product. In most others ids expired or voters lacked a quorum, likely from starvation. **Not traced:** `TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree`, whose snapshot two voters may have agreed before they were cut off, and a voter that raised no `snapshot_unjoined` |
+| The lanes of races and open bugs, at a load of up to 630 | Failed | No race was reported. Fifteen tests of `client` and `api` got no receipt in time. A cluster now has six processes, so it gets three cores under the detector, and not two |
+| The lanes of the checker, the upgrade and the clients, likewise | Failed | The upgrade's final reads ran out of time, with the checker stalled for 37 s. Three more runs of that seed beside a build were stalled for 94 s, and ran out of time in their trap, which was still moving. No limit was changed |
