@@ -156,7 +156,8 @@ func TestANodeInTouchAnswersEveryReadAndNeverGoesBack(t *testing.T) {
 	w.read(learner)
 	w.passStateHashes(learner)
 
-	c.Prune(1, c.Voters...)
+	// A new learner would copy the whole log from any node that still has it, the first learner too.
+	c.Prune(1, slices.Concat(c.Voters, c.Learners)...)
 	late := c.AddNode("late", pki.Learner) // It starts from a snapshot.
 	late.Start("--retain", "1MiB")
 	late.AwaitReady()
