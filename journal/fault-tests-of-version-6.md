@@ -52,5 +52,6 @@ Those are marked *unlisted*. The lab's load generator and network were left out,
 | `fitsIndex` | A learner that is cut off must answer under [a later certificate](a-later-certificate.md). | Holds. It has all of 8b2565ed's conditions, and two more. |
 | The rolling upgrade, now a phase of its own | Its one minute had to hold the rig's own pauses, and now the notaries' restarts too. | Holds. Each restart and each spell has a minute, under more faults and fewer excuses. The whole roll has no limit. |
 | **CI** | | |
+| `TestANodeInTouchAnswersEveryReadAndNeverGoesBack` | It pruned only the voters, so its late learner could copy the whole log from the first learner, and take no snapshot. | Holds, by a second model's reading. It prunes that learner too, with the same assertions. |
 | The fuzzers, on fresh inputs | A gate must draw no new inputs. | **Narrower** in CI, which replays the corpus. The hunt draws fresh ones. |
 | The conformance suite's retries and expired ids | A retry names its refusal, and an id expires only by all three voters. | Holds. No release had this suite. |
