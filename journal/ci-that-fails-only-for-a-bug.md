@@ -65,3 +65,4 @@ The default showed two small bugs at once, standbys-1 and stages-1. The hunt's f
 | The lanes of races and open bugs, at a load of up to 630 | Failed | No race was reported. Fifteen tests of `client` and `api` got no receipt in time. A cluster now has six processes, so it gets three cores under the detector, and not two |
 | The lanes of the checker, the upgrade and the clients, likewise | Failed | The upgrade's final reads ran out of time, with the checker stalled for 37 s. Three more runs of that seed beside a build were stalled for 94 s, and ran out of time in their trap, which was still moving. No limit was changed |
 | 1339597b | Failed in 2,444 s, of which the first 790 were on a busy host | One test under the race detector missed its own case: `TestANodeInTouchAnswersEveryReadAndNeverGoesBack` had left a learner unpruned. [Its set-up is mended](fault-tests-of-version-6.md). Every other lane passed: tests in 752 s, disk faults in 691, and the upgrade in 213 |
+| cd3ab0ec | Passed in 2,120 s, and landed | |
