@@ -14,7 +14,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/proofpb"
 	"tally/internal/base/pipeline"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"

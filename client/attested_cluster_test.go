@@ -9,7 +9,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"

@@ -19,7 +19,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

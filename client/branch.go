@@ -7,7 +7,7 @@ import (
 	"net"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 )
 

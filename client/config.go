@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/enrol"
+	"tally/internal/credentials/enrol"
 )
 
 // keepCredentials keeps the credentials current until ctx ends. Readers that share them share the work.

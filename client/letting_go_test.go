@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tally/internal/base/widejson"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

@@ -18,7 +18,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 
 	"tally/internal/testing/kit/testcluster"

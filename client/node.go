@@ -13,9 +13,9 @@ import (
 	"connectrpc.com/connect/v2/connecthttp"
 
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/verify"
 )

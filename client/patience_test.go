@@ -14,7 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/testing/kit/logtest"
 )
 

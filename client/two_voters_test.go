@@ -18,7 +18,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"

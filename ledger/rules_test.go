@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit/counter"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"

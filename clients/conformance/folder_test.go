@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"

@@ -9,8 +9,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/internal/replica"
 	"tally/internal/storage/store"
 	"tally/ledger"

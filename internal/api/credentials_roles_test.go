@@ -3,7 +3,7 @@ package api_test
 import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 func init() {

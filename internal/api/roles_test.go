@@ -16,8 +16,8 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"tally/client"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/node/config"
 	"tally/internal/testing/kit/testcluster"

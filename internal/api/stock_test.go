@@ -18,7 +18,7 @@ import (
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"

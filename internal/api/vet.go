@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/state"
 	"tally/verify"

@@ -20,7 +20,7 @@ import (
 
 	"tally/client"
 	"tally/internal/branch/books"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"tally/client"
 	"tally/internal/branch/books"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"

@@ -16,9 +16,9 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
 	"tally/internal/branch/books"
-	"tally/internal/net/enrol"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 )
 

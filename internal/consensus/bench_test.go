@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 

@@ -3,7 +3,7 @@ package consensus
 import (
 	"time"
 
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"tally/internal/consensus/position"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

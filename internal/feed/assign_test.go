@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/local"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

@@ -10,8 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/net/frame"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 )
 

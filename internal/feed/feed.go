@@ -17,9 +17,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/base/alarm"
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/local"
 	"tally/internal/feed/pace"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/verify"
 )

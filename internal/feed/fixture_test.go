@@ -12,9 +12,9 @@ import (
 
 	"tally/internal/base/alarm"
 	"tally/internal/base/wait"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed/feedtest"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

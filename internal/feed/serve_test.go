@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/local"
-	"tally/internal/net/pki"
 )
 
 func TestANameHasFewSingleEntriesReadAtOnce(t *testing.T) {

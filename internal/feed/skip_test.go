@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/feedtest"
-	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 )
 

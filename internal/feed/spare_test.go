@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/local"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

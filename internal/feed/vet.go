@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 

@@ -4,8 +4,8 @@ import (
 	"context"
 	"testing"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/feedtest"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -9,7 +9,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/consensus"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/voter"
 	"tally/verify"

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/ops/operator"
 	"tally/internal/testing/kit"

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"path/filepath"
 
-	"tally/internal/net/pki"
-	"tally/internal/node/enrolment"
+	"tally/internal/credentials/enrolment"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 

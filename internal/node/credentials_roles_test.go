@@ -1,6 +1,6 @@
 package node_test
 
-import "tally/internal/net/pki"
+import "tally/internal/credentials/pki"
 
 func init() {
 	for _, method := range []string{"Invite", "Revoke", "Publish", "MakeIssuer", "ListHolders"} {

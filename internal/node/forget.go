@@ -6,7 +6,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 

@@ -16,7 +16,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/net/enrol"
+	"tally/internal/credentials/enrol"
 	"tally/internal/net/frame/protoframe"
 	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
@@ -29,8 +29,8 @@ const (
 	mostCalled = 8
 	// answerTime bounds a call, and so how long one witness can prolong a voter's wait.
 	answerTime = 6 * time.Second
-	// maxTestimony holds thousands of handovers.
-	maxTestimony = 16 << 20
+	// maxCertificateReport holds thousands of handovers.
+	maxCertificateReport = 16 << 20
 )
 
 // question asks a witness for a verified certificate. It calls alive once the witness has shown that it runs.
@@ -131,11 +131,11 @@ func (n *node) askPeer(ctx context.Context, address string, notices chan<- *veri
 func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { alive() }})
 	known := n.replica.Trust().History()
-	testimony, err := fetchTestimony(ctx, n.transport, address, known)
+	report, err := fetchCertificateReport(ctx, n.transport, address, known)
 	if err != nil {
 		return verify.Certificate{}, nil, err
 	}
-	return admin.CheckTestimony(testimony, known)
+	return admin.CheckCertificateReport(report, known)
 }
 
 // askAsStranger gets an older one, also where this voter has been revoked, or a CA has changed, without its knowledge.
@@ -172,7 +172,7 @@ func (c heardConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func fetchTestimony(ctx context.Context, caller *transport.Transport, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
+func fetchCertificateReport(ctx context.Context, caller *transport.Transport, address string, known *verify.History) (*tallyv1.TestifyResponse, error) {
 	web := caller.HTTPClient()
 	defer web.CloseIdleConnections()
 	return adminAt(web, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
@@ -180,5 +180,5 @@ func fetchTestimony(ctx context.Context, caller *transport.Transport, address st
 
 func adminAt(web connecthttp.HTTPClient, address string) tallyv1connect.AdminServiceClient {
 	return tallyv1connect.NewAdminServiceClient(connect.NewClient(
-		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxTestimony), protoframe.CheckingAnswers())))
+		connecthttp.NewTransport(web, "https://"+address, connecthttp.WithReadMaxBytes(maxCertificateReport), protoframe.CheckingAnswers())))
 }

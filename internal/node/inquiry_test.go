@@ -9,8 +9,8 @@ import (
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )
@@ -23,7 +23,9 @@ func witnessOf(t *testing.T, known *verify.History, answer *tallyv1.TestifyRespo
 		_, _ = w.Write(raw)
 	}))
 	voter := network.Transport("a", pki.Voter)
-	return func() (*tallyv1.TestifyResponse, error) { return fetchTestimony(t.Context(), voter, address, known) }
+	return func() (*tallyv1.TestifyResponse, error) {
+		return fetchCertificateReport(t.Context(), voter, address, known)
+	}
 }
 
 func TestAVoterThatLacksHundredsOfMembershipsHearsItsWitness(t *testing.T) {
@@ -33,16 +35,16 @@ func TestAVoterThatLacksHundredsOfMembershipsHearsItsWitness(t *testing.T) {
 		log.Readmit(i % verify.Seats)
 	}
 	newest := log.Fill(1).Certificate
-	testimony, err := witnessOf(t, known, admin.Testimony(newest, log.History(), 0))()
+	report, err := witnessOf(t, known, admin.CertificateReport(newest, log.History(), 0))()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if heard, _, err := admin.CheckTestimony(testimony, known); err != nil || heard != newest {
+	if heard, _, err := admin.CheckCertificateReport(report, known); err != nil || heard != newest {
 		t.Errorf("it heard of size %d, and not %d: %v", heard.Size, newest.Size, err)
 	}
 }
 
-func TestAFalseTestimonyCostsLittleMoreMemoryThanItsBytes(t *testing.T) {
+func TestAFalseCertificateReportCostsLittleMoreMemoryThanItsBytes(t *testing.T) {
 	answer := &tallyv1.TestifyResponse{Handovers: make([][]byte, 4<<20)}
 	ask := witnessOf(t, logtest.New("inquiry").History(), answer)
 	var before, after runtime.MemStats

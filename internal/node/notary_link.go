@@ -14,7 +14,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/notary"
 	"tally/internal/notary/appointment"
 	"tally/internal/notary/remote"

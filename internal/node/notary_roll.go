@@ -18,12 +18,12 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/jsonfile"
 	"tally/internal/base/wait"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/notary"
 	"tally/internal/notary/lease"
 	"tally/internal/notary/remote"
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
 	"tally/verify"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/enrol"
+	"tally/internal/credentials/enrol"
 	"tally/internal/notary"
 	"tally/internal/notary/remote"
 	"tally/verify"
@@ -47,7 +47,7 @@ func (n *node) askPeersNotary(ctx context.Context, address string, alive func())
 func (n *node) askForHandovers(ctx context.Context, address string, alive func()) (verify.Certificate, *verify.History, error) {
 	certificate, history, err := enrol.AskMemberships(ctx, n.dialListening(alive), address, n.replica.Trust().History())
 	if err == nil {
-		n.register.Depose("", admin.Testimony(certificate, history, 0))
+		n.register.Accept("", admin.CertificateReport(certificate, history, 0))
 	}
 	return certificate, history, err
 }
@@ -68,12 +68,12 @@ func (n *node) askAboutNotaries(ctx context.Context, address string) {
 	web := n.transport.HTTPClient()
 	defer web.CloseIdleConnections()
 	known := n.replica.Trust().History()
-	testimony, _ := adminAt(votersOnly{Client: web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)}) // Silence shows nothing.
-	if c, err := verify.ParseCertificate(testimony.GetNotarised()); err == nil {
+	report, _ := adminAt(votersOnly{Client: web}, address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)}) // Silence shows nothing.
+	if c, err := verify.ParseCertificate(report.GetNotarised()); err == nil {
 		n.register.HearNotary(c)
 		n.showRegister()
 	}
-	if _, history, err := admin.CheckTestimony(testimony, known); err == nil {
+	if _, history, err := admin.CheckCertificateReport(report, known); err == nil {
 		n.voter.Foresee(history.Membership())
 	}
 }

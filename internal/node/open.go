@@ -11,16 +11,16 @@ import (
 	"tally/internal/api"
 	"tally/internal/base/hostport"
 	"tally/internal/base/wait"
+	"tally/internal/credentials/enrolment"
 	"tally/internal/feed"
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
-	"tally/internal/node/enrolment"
 	"tally/internal/node/learner"
+	"tally/internal/recovery/mark"
 	"tally/internal/replica"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"
@@ -78,7 +78,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		Replica: n.replica, Transport: n.transport, Address: s.Address, Seeds: seeds, Thin: s.Thin,
 		Voter: n.voter, Keys: enrolment.ReportKeys{Credentials: n.Credentials, Facts: n.replica.Facts}, Guard: n.untilRevoked, Alarms: n.alarms, Logger: n.Logger,
 	})
-	n.replica.AskForScraps(func() []string { return n.feed.Witnesses(math.MaxInt) })
+	n.replica.AskForFragments(func() []string { return n.feed.Witnesses(math.MaxInt) })
 	n.archivist = archivist.New(archivist.Config{
 		Replica: n.replica, Keeper: n.keeper, Voter: n.voter, FS: n.FS, Dir: s.Data, Name: n.name,
 		Place: s.Archive, Retains: s.Retain > 0, Open: n.openArchive, Logger: n.Logger,

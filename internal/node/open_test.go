@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
 )
 
 func TestTwoNodesOnOneHostCannotLabelAnEmptyMountPoint(t *testing.T) {

@@ -14,15 +14,15 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
-	"tally/internal/node/witness"
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
+	"tally/internal/recovery/witness"
 	"tally/verify"
 )
 
-// keepMarks ends the node if a continuity mark can no longer be kept true.
+// keepMarks ends the node if a rollback marker can no longer be kept true.
 func (n *node) keepMarks(ctx context.Context) error {
 	marks := []*mark.Mark{n.replica.Mark()}
 	if n.voter != nil {
@@ -61,10 +61,10 @@ func (n *node) noteVolume(ctx context.Context) error {
 	return nil
 }
 
-// testify shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
-func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
+// showCertificate shows the newest certificate of the log or of the archive. It exposes no entry, so it waits for no barrier.
+func (n *node) showCertificate(ctx context.Context, request *tallyv1.TestifyRequest) (*tallyv1.TestifyResponse, error) {
 	if n.memory != nil && !request.GetArchive() {
-		return n.memory.Testify(request.GetKnownEpoch()), nil
+		return n.memory.Report(request.GetKnownEpoch()), nil
 	}
 	view := n.replica.View()
 	certificate, history := view.Certificate, view.Trust.History()
@@ -78,14 +78,14 @@ func (n *node) testify(ctx context.Context, request *tallyv1.TestifyRequest) (*t
 		}
 		certificate, history = sealed.Certificate, sealed.History
 	}
-	testimony := admin.Testimony(certificate, history, request.GetKnownEpoch())
+	report := admin.CertificateReport(certificate, history, request.GetKnownEpoch())
 	if !request.GetArchive() && n.store.Sound() {
-		testimony.FirstIndex = new(n.store.First())
+		report.FirstIndex = new(n.store.First())
 	}
 	if !request.GetArchive() && n.voter != nil {
-		testimony.Notarised = certified(n.notarised())
+		report.Notarised = certified(n.notarised())
 	}
-	return testimony, nil
+	return report, nil
 }
 
 // attend gives the node its part in roll calls. It comes just before the node listens.
@@ -200,21 +200,21 @@ func (n *node) noteUnlisted(id pki.Identity) {
 	}
 }
 
-func (n *node) deposeAsStranger(ctx context.Context, address string, testimony enrol.Testimony) (knownEpoch uint64, _ error) {
-	return enrol.Depose(ctx, n.Dial, address, n.Genesis.ID(), testimony)
+func (n *node) reportAsStranger(ctx context.Context, address string, report enrol.Report) (knownEpoch uint64, _ error) {
+	return enrol.SendReport(ctx, n.Dial, address, n.Genesis.ID(), report)
 }
 
 // hearStranger takes a certificate from a learner that this voter's files may be too old to know.
-func (n *node) hearStranger(t enrol.Testimony) (knownEpoch uint64) {
-	return n.register.Depose("", &tallyv1.TestifyResponse{Certificate: t.Certificate, Handovers: t.Handovers}).GetKnownEpoch()
+func (n *node) hearStranger(t enrol.Report) (knownEpoch uint64) {
+	return n.register.Accept("", &tallyv1.TestifyResponse{Certificate: t.Certificate, Handovers: t.Handovers}).GetKnownEpoch()
 }
 
-func (c voterControl) Depose(ctx context.Context, request *tallyv1.DeposeRequest) *tallyv1.DeposeResponse {
+func (c voterControl) AcceptReport(ctx context.Context, request *tallyv1.DeposeRequest) *tallyv1.DeposeResponse {
 	var learner string
 	if id := pki.IdentityFrom(ctx); id.Roles.Has(pki.Learner) {
 		learner = id.Name
 	}
-	return c.register.Depose(learner, request.GetTestimony())
+	return c.register.Accept(learner, request.GetTestimony())
 }
 
 func (c voterControl) ListCallers() *tallyv1.ListCallersResponse { return c.register.List() }

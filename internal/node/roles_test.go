@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/testing/kit/testcluster"
 )

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"

@@ -8,9 +8,9 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/version"
 	"tally/internal/notary/appointment"
+	"tally/internal/recovery/mark"
 	"tally/internal/replica"
 	"tally/internal/stage/stagepb"
-	"tally/internal/storage/mark"
 	"tally/verify"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 func (n *node) credentialStatus(lapsed int) *tallyv1.CredentialStatus {

@@ -9,7 +9,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/wait"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // warmUpLimit is enough for a restarted node to hear from the others.

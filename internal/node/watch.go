@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tally/internal/base/alarm"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // How long before an expiry its alarm is raised. Replacing the CA reaches every user, so it takes longer.

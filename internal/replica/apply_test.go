@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"tally/internal/base/alarm"
+	"tally/internal/recovery/mark/marktest"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/mark/marktest"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/cells"

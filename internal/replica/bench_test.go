@@ -18,10 +18,10 @@ import (
 
 	"tally/internal/base/alarm"
 	"tally/internal/hashing"
+	"tally/internal/recovery/mark/marktest"
 	"tally/internal/replica"
 	"tally/internal/state"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/mark/marktest"
 	"tally/internal/storage/store"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -7,7 +7,7 @@ import (
 	"io"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/replica/snapshot"
 	"tally/internal/state"
 	"tally/internal/storage/store"

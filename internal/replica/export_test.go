@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/replica"
 	"tally/ledger"
 	"tally/machine"

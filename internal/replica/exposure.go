@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 
 	"tally/internal/base/wire"
+	"tally/internal/recovery/mark"
 	"tally/internal/replica/rules"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	"tally/verify"
 )

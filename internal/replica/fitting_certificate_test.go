@@ -11,7 +11,7 @@ import (
 
 	"tally/internal/api"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"

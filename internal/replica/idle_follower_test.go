@@ -15,7 +15,7 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/proofpb"
 	"tally/internal/base/budget"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

@@ -16,7 +16,7 @@ import (
 
 	"tally/internal/api"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/state"
 	"tally/internal/testing/kit/logtest"
 	"tally/ledger"

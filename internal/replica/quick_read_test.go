@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tally/internal/api"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/ledger"
 	"tally/machine"
 )

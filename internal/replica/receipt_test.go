@@ -10,7 +10,7 @@ import (
 	"tally/internal/api"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/voter"

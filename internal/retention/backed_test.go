@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 
 	"tally/internal/storage/disk"
-	"tally/internal/storage/scraps"
+	"tally/internal/storage/fragments"
 	testkit "tally/internal/testing/kit"
 )
 
@@ -55,7 +55,7 @@ func TestAWipedVoterIsNotReadyWhileAnotherHoldsAGivenUpPack(t *testing.T) {
 		h.fill(t, holder)
 		s := open(t, o)
 		s.BackAs("a")
-		s.UsePeers(func() []scraps.Peer { return []scraps.Peer{{Voter: true, Ask: holder.Scraps}} })
+		s.UsePeers(func() []fragments.Peer { return []fragments.Peer{{Voter: true, Ask: holder.Fragments}} })
 		objects.lose(t, "*00000.*")
 		objects.lose(t, "*12288.*") // Nobody has this one.
 		testkit.Must(t, errors.Join(s.Install(h.anchor(4*pack+7), h.Handovers), o.Archive.GiveUp(t.Context(), 0, 4*pack)))

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
 )
 
 // Volume says whether the archive would go with a node's disk. It is then no other copy, of the node's entries or of any that were pruned.

@@ -11,9 +11,9 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/mark"
+	"tally/internal/recovery/rollback"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/mark"
 	"tally/verify"
 )
 

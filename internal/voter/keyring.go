@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 
 	"tally/internal/base/wire"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"tally/internal/base/alarm"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/verify"
 )

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	"tally/verify"

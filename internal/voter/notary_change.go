@@ -6,8 +6,8 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 )
 
 // This file takes the steps of a change of notary, which ring.go of package rollback states.

@@ -7,8 +7,8 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/internal/storage/disk"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/internal/storage/store"
 	"tally/verify"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
 )

@@ -9,7 +9,7 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 )
 
 // Status is a voter's view of the cluster.

@@ -10,8 +10,8 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 

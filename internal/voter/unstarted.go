@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 	"tally/internal/replica"
 	"tally/verify"
 )

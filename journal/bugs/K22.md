@@ -9,6 +9,6 @@
 - **What is left.** If every node that has heard of it loses both its folders before the log runs, the cluster is as if the command had reached nobody. The admin's next command then brings it again.
   If only a learner still has it, the holder gets in until that one tells the voters. That takes seconds if it runs and reaches them, and up to 90 s after its path is mended if relays fed it meanwhile. One that is down tells nobody.
   To close that, the voters would have to hear from every learner before they take a command. The command has exited 3 by then, so it is [a stated limit](../limits.md#the-last-four-arguments), whose test is `TestARevocationThatOnlyAStoppedLearnerKeptHoldsOnceThatIsBack`.
-- **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, now with no step of the admin, and `TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt` in `internal/node/enrolment`. Both were seen to fail without the fix and pass with it.
+- **Test.** `TestARevocationThatWasNeverLoggedOutlivesANodesFiles`, now with no step of the admin, and `TestARevocationThatWasNeverLoggedOutlivesTheOnlyVoterThatHeardOfIt` in `internal/credentials/enrolment`. Both were seen to fail without the fix and pass with it.
   So was `TestRemindersBeginAnewWhenTheLogMovesAfterAStandstill`, on a simulated clock. On real processes, after outages of 40 to 45 s, all voters had logged it 1.6 to 3.8 s after they voted again, in six runs on a busy host. Without the fix, six runs that ended took 1.4 to 70 s.
 - **Cost.** One more field in the protocol for joining. While the log is stopped, each command of that admin may wait 1.5 s longer. After a standstill, each node that keeps such a list calls the three voters again, until one has logged it.

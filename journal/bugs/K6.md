@@ -13,7 +13,7 @@ Nor is a wrong `--data` refused once the folder in the settings is gone, since t
 A wiped or new volume is mounted, so it rejoins by itself as before. With the shipped units the settings lie on the volume, so a node never started without it.
 It also refuses a `--data` with no signing key while the folder that it last used has one.
 
-**Tests.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`, and `TestAMistypedDataFolderCostsAVoterNothing` in `internal/ops/operator`.
+**Tests.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/recovery/mark`, and `TestAMistypedDataFolderCostsAVoterNothing` in `internal/ops/operator`.
 
 **Cost.** To go on without a volume that is gone for good, the operator deletes that file. To leave a readable folder by `--data`, it renames that.
 

@@ -4,5 +4,5 @@
 - **How it showed.** After the last voter with an issuing CA was replaced and revoked, and in a successor.
 - **Cause.** See [reports-5](reports-5.md).
 - **Fix.** That of reports-5. Those nodes also renew with no quorum now: see [reports-11](reports-11.md).
-- **Test.** `TestAClientTakesAListedServerWhoseIssuerIsRevoked` in `internal/node/enrolment`.
+- **Test.** `TestAClientTakesAListedServerWhoseIssuerIsRevoked` in `internal/credentials/enrolment`.
 - **Cost.** As for reports-5.

@@ -5,6 +5,6 @@
   At 500 it took 52 s once, when a voter had 1.4 GiB, and 4 s on a rerun. The tester's script never went past its limit.
 - **Cause.** While the log stood, each voter fetched and verified every handover from ten nodes every 0.7 s, and copied its history for each handover.
 - **Fix.** The stranger's question names the newest epoch that the voter knows, and only later handovers come. It starts from the voter's own history, and copies that once for 128 handovers.
-- **Test.** `TestAStrangerIsSentOnlyTheMembershipsThatItLacks` in `internal/node/enrolment` and `TestALongHistoryIsFollowedWithoutACopyForEachHandover` in `internal/net/enrol` fail without the fix.
+- **Test.** `TestAStrangerIsSentOnlyTheMembershipsThatItLacks` in `internal/credentials/enrolment` and `TestALongHistoryIsFollowedWithoutACopyForEachHandover` in `internal/credentials/enrol` fail without the fix.
   The script's `resume`, at 700 memberships, took 11 s before and 3 s after, in one run each.
 - **Cost.** One more field in the request. A node of an earlier release ignores it and sends all, which the voter decodes but does not verify again.

@@ -8,6 +8,6 @@
 
 **Fix.** Only keys that a link now finds outside the mount point count as a move.
 
-**Test.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/storage/mark`, which now demands the refusal where it demanded a start.
+**Test.** `TestAVolumeThatWasNotedMustBeMounted` in `internal/recovery/mark`, which now demands the refusal where it demanded a start.
 
 **Cost.** Whoever moves the data off its volume to the same path deletes `volume.json`, as the refusal says.

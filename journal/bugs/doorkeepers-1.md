@@ -4,5 +4,5 @@
 - **How it showed.** After an `issue` that failed under rules 4, `revoke` exited 0, and `invite` still said to revoke the name first.
 - **Cause.** Revocations spare a [reserved](wardens-6.md) row, which has no tenure to compare.
 - **Fix.** Revoking that very name deletes it.
-- **Test.** `TestARevocationFreesAReservedName` in `internal/node/enrolment`, seen to fail without the fix and pass with it.
+- **Test.** `TestARevocationFreesAReservedName` in `internal/credentials/enrolment`, seen to fail without the fix and pass with it.
 - **Cost.** None.

@@ -4,5 +4,5 @@
 - **How it showed.** `--client al+x --client al` said that al had had a credential before.
 - **Cause.** Issuing [such a name](tellers-10.md) marks its owner's as used.
 - **Fix.** `init` issues those names last.
-- **Test.** `TestANewClusterTakesAnOwnerAfterItsNameWithAPlus` in `internal/node/enrolment`, seen to fail without the fix and pass with it.
+- **Test.** `TestANewClusterTakesAnOwnerAfterItsNameWithAPlus` in `internal/credentials/enrolment`, seen to fail without the fix and pass with it.
 - **Cost.** None.

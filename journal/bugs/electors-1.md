@@ -10,6 +10,6 @@
 
 A node whose own folder is read-only, or is lost or goes back with its data, still needs new `peers`.
 
-**Test.** `TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed` in `internal/node/enrolment`.
+**Test.** `TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed` in `internal/credentials/enrolment`.
 
 **Cost.** One small synced write on each node in each epoch.

@@ -8,6 +8,6 @@
 
 **Fix.** As in [electors-1](electors-1.md).
 
-**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/node/enrolment`, whose last restart is without that note.
+**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/credentials/enrolment`, whose last restart is without that note.
 
 **Cost.** As there.

@@ -8,6 +8,6 @@
 
 **Fix.** As there.
 
-**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/node/enrolment`.
+**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/credentials/enrolment`.
 
 **Cost.** As there.

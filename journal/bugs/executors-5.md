@@ -6,7 +6,7 @@
 
 **Cause.** A node used only its own disk and the voters' roots of whole packs.
 
-**Fix.** One rule, in `internal/storage/scraps`, takes the place of the special cases of [inventory-36](inventory-36.md) and [inventory-37](inventory-37.md). A node that misses an entry, an attachment or a hash in the archive asks its own disk, and then every node that it can call, for all that they know of the way from there to the root.
+**Fix.** One rule, in `internal/storage/fragments`, takes the place of the special cases of [inventory-36](inventory-36.md) and [inventory-37](inventory-37.md). A node that misses an entry, an attachment or a hash in the archive asks its own disk, and then every node that it can call, for all that they know of the way from there to the root.
 It believes a hash only if that and a sibling, each from any node, give a parent that it believes. So a liar can neither forge an entry nor hide another node's.
 
 **Test.** `TestEveryNodeServesAnEntryThatTwoLearnersHoldBetweenThem` has the tester's case on real processes. It and `TestNodesPutTheirPartsOfALostPackTogether`, which has forgers too, were seen to fail with no other node asked.

@@ -8,6 +8,6 @@
 
 **Fix.** `pki.Status.Revoked` holds the certificate in use against the trust in force. The notary, the alarm and a retired voter's search all use it. A notary that starts refuses until it has asked every voter that it knows.
 
-**Test.** `TestAHolderIsRevokedByTheCertificateInUseWhateverItsFilesHold` in `internal/net/pki`.
+**Test.** `TestAHolderIsRevokedByTheCertificateInUseWhateverItsFilesHold` in `internal/credentials/pki`.
 
 **Cost.** A notary that starts while a voter's host drops packets answers up to 1.5 s later.

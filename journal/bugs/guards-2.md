@@ -8,6 +8,6 @@
 
 **Fix.** A first renewal logs the key, waits until the issuing voter can prove the row, and only then logs and hands over the certificate. Meanwhile `rotate-ca finish` does not count the holder as renewed. A holder whose certificate no longer works does not wait.
 
-**Test.** `TestAHolderKeepsTheRootsCertificateUntilItsRowCanBeProved` in `internal/node/enrolment`.
+**Test.** `TestAHolderKeepsTheRootsCertificateUntilItsRowCanBeProved` in `internal/credentials/enrolment`.
 
 **Cost.** A key's first renewal takes one more entry, and waits for a state hash. If that takes over 5 s, the holder asks again.

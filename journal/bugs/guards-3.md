@@ -8,6 +8,6 @@
 
 **Fix.** As there.
 
-**Test.** `TestAHolderIsRevokedByTheCertificateInUseWhateverItsFilesHold` in `internal/net/pki`.
+**Test.** `TestAHolderIsRevokedByTheCertificateInUseWhateverItsFilesHold` in `internal/credentials/pki`.
 
 **Cost.** None.

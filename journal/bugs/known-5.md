@@ -4,5 +4,5 @@
 - **How it showed.** Every command failed, and a new node found nobody.
 - **Cause.** `tally move` changed only the log, and new settings came from the folder's old `node.json` files.
 - **Fix.** `move` adds the address to the settings in use and to the other users' beside them. `issue` takes the seats' addresses from the log.
-- **Test.** `TestTheOperatorAndNewNodesFindVotersThatHaveAllMoved` in `internal/node/enrolment`.
+- **Test.** `TestTheOperatorAndNewNodesFindVotersThatHaveAllMoved` in `internal/credentials/enrolment`.
 - **Cost.** None.

@@ -12,4 +12,4 @@ Partly fixed: not if every learner was away, or had only just started, while the
   Only the voters' disks could say how long the log really ran, and a voter that caught up has merged blocks too. That takes a new record and a new field, in the one check whose mistakes are forks, to save a flag that the refusal names. It was not written.
 - **A second way.** A model tester's recorder showed it with no earlier resume: the log went on by itself for under a second between two standstills.
   A running learner now counts a block as its own if its log time was within 1.5 s of the learner's clock as it came. Restored disks certify nothing new, so they have no such block to give. A wrong clock leaves the learner in doubt, as before, unless it is slow by just the age of those disks.
-  `TestALearnerThatSawTheLogGoOnForAMomentIsItsWitness` in `internal/node/witness` was seen to fail without it. The recorder's run depends on timing, and was not repeated. What is left needs a learner that was itself away for that moment.
+  `TestALearnerThatSawTheLogGoOnForAMomentIsItsWitness` in `internal/recovery/witness` was seen to fail without it. The recorder's run depends on timing, and was not repeated. What is left needs a learner that was itself away for that moment.

@@ -8,6 +8,6 @@
 
 **Fix.** `volume.json` also names the data folder by its device, inode and boot. That very folder passes.
 
-**Test.** `TestTheFolderThatWasNotedPassesWhereItIsNoMountPoint` in `internal/storage/mark`. The tester's script passes too.
+**Test.** `TestTheFolderThatWasNotedPassesWhereItIsNoMountPoint` in `internal/recovery/mark`. The tester's script passes too.
 
 **Cost.** The voter writes the note once in each boot. Device numbers can change hands in a reboot, so until the voter has started after one, the tools on the host still ask for the note to be deleted.

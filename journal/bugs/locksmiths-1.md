@@ -4,5 +4,5 @@
 - **How it showed.** Both keys were refused, and `publish` said that the name had another holder.
 - **Cause.** A renewal counted only beside a listed key of its tenure, and the revocation had taken that key out of the row.
 - **Fix.** It also counts by the row's own tenure.
-- **Test.** A case of `TestJudge` in `internal/net/enrol`.
+- **Test.** A case of `TestJudge` in `internal/credentials/enrol`.
 - **Cost.** None.

@@ -5,5 +5,5 @@
 - **Cause.** Every renewal ended the key in the copy.
 - **Fix.** A node keeps its key when it renews by itself, except in a rotation of the CA.
 - **What is left.** A copy from before a rotation, or before the operator's `renew`, needs a new credential. It has the same bytes as the stolen copy that those acts are meant to end.
-- **Test.** `TestAVoterFromBeforeARoutineRenewalRejoinsByItself` in `internal/node/enrolment`.
+- **Test.** `TestAVoterFromBeforeARoutineRenewalRejoinsByItself` in `internal/credentials/enrolment`.
 - **Cost.** A node's stolen key outlasts its yearly renewal.

@@ -4,5 +4,5 @@
 - **How it showed.** Once the first voters were gone they exited with 3, while payments and `status` worked.
 - **Cause.** They started from the voters' addresses alone.
 - **Fix.** If those lead to no seated voter, they start from the learners. A voter's membership outranks a learner's.
-- **Test.** `TestAnAdminFindsTheVotersByALearner` in `internal/node/enrolment`.
+- **Test.** `TestAnAdminFindsTheVotersByALearner` in `internal/credentials/enrolment`.
 - **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** The roll was the restored disks' own roster, so the suspects chose the witnesses.
 
-**Fix.** One design for this, operator-8, -9, -15, known-3 and outside-6, in `internal/node/witness` and `internal/ops/operator/callers.go`.
+**Fix.** One design for this, operator-8, -9, -15, known-3 and outside-6, in `internal/recovery/witness` and `internal/ops/operator/callers.go`.
 
 - A learner whose log stands still shows the voters its certificate (`Depose`). It is a call of the admin service, which an earlier voter merely declines, so it needs no switch.
 - A voter keeps a register of learners that call it, with their own word for their size, and of those that it refuses as unlisted. The roll reads it (`ListCallers`), once the voters have listened for 3 s.

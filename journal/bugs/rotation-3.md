@@ -4,5 +4,5 @@
 - **How it showed.** `rotate-ca finish` exited with 0, and the renewed credential no longer worked.
 - **Cause.** The renewal was made while the log was unreachable, and nothing else had a trace of it.
 - **Fix.** Where the voters issue, the folder renews a user only if the log lists the new key. Nodes and admins are still renewed without the log, since it may be waiting for them, and are listed at their first use.
-- **Test.** `TestNoRenewalThatARotationCouldMissIsMadeForAUser` in `internal/node/enrolment`.
+- **Test.** `TestNoRenewalThatARotationCouldMissIsMadeForAUser` in `internal/credentials/enrolment`.
 - **Cost.** Such a user renews through the voters, or waits for the log.

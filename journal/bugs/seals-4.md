@@ -11,5 +11,5 @@ Partly fixed: a relay still passes on live chunks until it learns of the revocat
   `TestANodeThatReachesNoVoterLearnsOfARevocationFromANeighbour` covers that asking. It cannot be built without it, so it was not seen to fail.
 - **What is left, and why.** A relay passes on chunks before it has decoded them, also while it lacks earlier entries. To relay only what is applied would add a decoding to each hop, and end the stripes.
   A relay that held chunks back only while it is behind would be `slow` for ten minutes after a restart, as in [couriers-1](couriers-1.md). Both were weighed by reading, and not built.
-- **Tests.** `TestAVoterThatMissedALearnersRevocationFeedsItNothingLater` in `internal/node/enrolment` fails without the fix. `TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked` in `internal/feed/mesh` is expected to fail.
+- **Tests.** `TestAVoterThatMissedALearnersRevocationFeedsItNothingLater` in `internal/credentials/enrolment` fails without the fix. `TestARelayThatIsBehindPassesOnNothingToAChildThatMayBeRevoked` in `internal/feed/mesh` is expected to fail.
 - **Cost.** A few atomic reads for each write, not measured. A revoked learner may not get the block that revokes it, and then learns of that when its next handshake is refused.

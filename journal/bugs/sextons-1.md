@@ -11,6 +11,6 @@
 A node that was off while all three moved, or had lost its notes, still had nobody to ask. So a voter whose certificate is refused now shows that node the handovers, which prove themselves.
 `TestNodesThatKnowNoVotersAddressFindVotersThatHaveAllMoved` was seen to fail without that and pass with it.
 
-**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/node/enrolment`, and `TestSilentHostsDoNotUseUpTheTimeForAProof` in `internal/net/enrol`.
+**Test.** `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/credentials/enrolment`, and `TestSilentHostsDoNotUseUpTheTimeForAProof` in `internal/credentials/enrol`.
 
 **Cost.** A notary fetches all handovers once in each epoch. Voters of e0dc65d7 ignore the new field.

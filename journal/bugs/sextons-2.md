@@ -8,6 +8,6 @@
 
 **Fix.** The note names its epoch, and only a later one replaces it. The noted voters are asked first. See also [sextons-1](sextons-1.md).
 
-**Test.** `TestOnlyALaterEpochReplacesANoteOfTheVoters` in `internal/net/enrol`, and `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/node/enrolment`.
+**Test.** `TestOnlyALaterEpochReplacesANoteOfTheVoters` in `internal/credentials/enrol`, and `TestANotaryFollowsVotersThatHaveAllMovedThroughItsRestarts` in `internal/credentials/enrolment`.
 
 **Cost.** The note has one more line. By reading, e0dc65d7 takes it for an address that cannot be dialled.

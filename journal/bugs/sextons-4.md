@@ -8,6 +8,6 @@
 
 **Fix.** As there.
 
-**Test.** `TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed` in `internal/node/enrolment`.
+**Test.** `TestAWipedVoterRejoinsVotersThatHaveMovedAndRenewed` in `internal/credentials/enrolment`.
 
 **Cost.** As there.

@@ -8,6 +8,6 @@
 
 **Fix.** With no card and no `/etc/tally-host-id`, the boot id is part of the host's name.
 
-**Test.** `TestAnotherBootIsAnotherHostUnlessSomethingNamesTheMachine` in `internal/storage/mark`.
+**Test.** `TestAnotherBootIsAnotherHostUnlessSomethingNamesTheMachine` in `internal/recovery/mark`.
 
 **Cost.** Such voters need `--old-host-off` after a power cut, so the timer resumes them only if that file is mounted.

@@ -13,6 +13,6 @@ Partly fixed: voters no longer depend on the event, within the limits of consens
 No rule can do the same for a running learner. It must answer while it is cut off, and after a revert its memory, disk and mark are those of a learner that was suspended and cut off.
 It can be asked before any message reaches it. Its answers name their index and are true of that, and a reader that gives a receipt or asks for a barrier gets no older one. A learner that starts again waits for a barrier anyway.
 
-**Test.** Those of consensus-2, and `TestANewVMGenerationErasesTheMarks` in `internal/storage/mark`. The learner's part is the expected failure `TestALearnerThatGoesBackWithItsMemoryExposesNoLessThanBefore`, in which a paused process plays the snapshot.
+**Test.** Those of consensus-2, and `TestANewVMGenerationErasesTheMarks` in `internal/recovery/mark`. The learner's part is the expected failure `TestALearnerThatGoesBackWithItsMemoryExposesNoLessThanBefore`, in which a paused process plays the snapshot.
 
 **Cost.** Two voters that both get the event count as two losses.

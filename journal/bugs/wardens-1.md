@@ -9,5 +9,5 @@
   In a successor, a notary with such a proof gets no lease until it has shown that to the voters. One that has not joined refuses its voter, as it always did. So the survivor does not vote before the revocation is in force.
 - **What is left** is [a stated limit](../limits.md#the-last-four-arguments), and concerns only a command that failed. If nobody who survives has heard of the revocation, every file that is left is as it would be had there been none. To shut out every key until the founder confirms it would lock out all users, and ask the founder what it cannot know either.
   Nor can `found` refuse only when it is in doubt: a survivor that was cut off for a second holds the same bytes as one whose peers died at that moment, so it would always refuse.
-- **Test.** `TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged` and `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. The expected failure became `TestARevocationThatOneSeatLacksIsNotCalledDoneAndThenOutlivesTheOthers`. `TestARevocationIsNotDoneWhileOnlyTwoSeatsHoldIt` is in `internal/node/enrolment`.
+- **Test.** `TestANotaryGivesASuccessorTheRevocationThatTheLostVotersLogged` and `TestASuccessorKeepsARevocationWhoseEntryIsLost` in `internal/ops/successor`. The expected failure became `TestARevocationThatOneSeatLacksIsNotCalledDoneAndThenOutlivesTheOthers`. `TestARevocationIsNotDoneWhileOnlyTwoSeatsHoldIt` is in `internal/credentials/enrolment`.
 - **Cost.** While a whole region is away, `revoke` exits 3 though it is in force. The file `trust.proved`, and a message of the protocol for joining. A survivor's host can have any holder revoked at a founding, except the source and a voter that keeps its seat ([estates-2](estates-2.md)).

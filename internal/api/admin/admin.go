@@ -10,7 +10,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // Watchers are the roles that may read status and metrics.
@@ -43,7 +43,7 @@ type Voter interface {
 	AppointNotary(context.Context, *tallyv1.AppointNotaryRequest) error
 	FindNotary(voter string) (appointment []byte)
 	AnswerNotary(context.Context, *tallyv1.AnswerNotaryRequest) *tallyv1.AnswerNotaryResponse
-	Depose(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
+	AcceptReport(context.Context, *tallyv1.DeposeRequest) *tallyv1.DeposeResponse
 	ListCallers() *tallyv1.ListCallersResponse
 	Examine(context.Context, *tallyv1.ExamineRequest) (*tallyv1.ExamineResponse, error)
 	Resume(context.Context, *tallyv1.ResumeRequest) error

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 
@@ -21,7 +21,7 @@ func (s *Service) Depose(ctx context.Context, request *tallyv1.DeposeRequest) (*
 	if err := s.requireOnVoter(ctx, pki.Admin|pki.Learner); err != nil {
 		return nil, err
 	}
-	return s.Voter.Depose(ctx, request), nil
+	return s.Voter.AcceptReport(ctx, request), nil
 }
 
 // ListCallers implements the admin service.
@@ -48,8 +48,8 @@ func (s *Service) Resume(ctx context.Context, request *tallyv1.ResumeRequest) (*
 	return &tallyv1.ResumeResponse{}, s.Voter.Resume(ctx, request)
 }
 
-// Testimony shows a certificate, if there is one, with the handovers after an epoch.
-func Testimony(certificate verify.Certificate, history *verify.History, knownEpoch uint64) *tallyv1.TestifyResponse {
+// CertificateReport shows a certificate, if there is one, with the handovers after an epoch.
+func CertificateReport(certificate verify.Certificate, history *verify.History, knownEpoch uint64) *tallyv1.TestifyResponse {
 	response := &tallyv1.TestifyResponse{}
 	if certificate == (verify.Certificate{}) {
 		return response
@@ -63,8 +63,8 @@ func Testimony(certificate verify.Certificate, history *verify.History, knownEpo
 	return response
 }
 
-// CheckTestimony verifies a certificate that Testify gave, starting from the memberships that the caller knows.
-func CheckTestimony(response *tallyv1.TestifyResponse, history *verify.History) (verify.Certificate, *verify.History, error) {
+// CheckCertificateReport verifies a certificate that Testify gave, starting from the memberships that the caller knows.
+func CheckCertificateReport(response *tallyv1.TestifyResponse, history *verify.History) (verify.Certificate, *verify.History, error) {
 	certificate, err := verify.ParseCertificate(response.GetCertificate())
 	if err != nil {
 		return certificate, nil, err

@@ -22,8 +22,8 @@ import (
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/base/budget"
 	"tally/internal/base/wait"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 )
 

@@ -13,8 +13,8 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/budget"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/frame/protoframe"
-	"tally/internal/net/pki"
 )
 
 func awaitEmpty(t *testing.T, pool *budget.Pool) {

@@ -140,5 +140,5 @@ func (l *learner) reject(now time.Duration, p *parcel, cause error) {
 	feed.Complain(l.cfg.Logger, k.called, cause)
 	l.policy.False(now, p.fetched.Range)
 	l.accuse(now, k)
-	l.askTestimony(k)
+	l.askForAudit(k)
 }

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed"
 	"tally/internal/feed/local"
 	"tally/internal/feed/roster"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/verify"
 )

@@ -24,18 +24,18 @@ func (l *learner) audit(now time.Duration) {
 	l.auditAt = now + auditTime
 	for _, address := range slices.Concat(l.voters, l.cfg.Seeds, l.policy.Upward(true)) {
 		if k := l.linkTo(address); k != nil {
-			l.askTestimony(k)
+			l.askForAudit(k)
 		}
 	}
 }
 
-func (l *learner) askTestimony(k *link) {
+func (l *learner) askForAudit(k *link) {
 	k.audits = 1 + auditedEpochs
 	k.send(audit{l.held.Size})
 }
 
-func (l *learner) hearTestimony(k *link, m testimony) {
-	k.testimony = m
+func (l *learner) hearAuditReply(k *link, m auditReply) {
+	k.auditReply = m
 	l.mu.Lock()
 	asked := k.audits > 0
 	k.audits--
@@ -45,8 +45,8 @@ func (l *learner) hearTestimony(k *link, m testimony) {
 	}
 }
 
-// testify answers an audit with the newest certificate, and those that ended the latest epochs.
-func (n *Node) testify(l *link, m audit) {
+// answerAudit answers an audit with the newest certificate, and those that ended the latest epochs.
+func (n *Node) answerAudit(l *link, m audit) {
 	n.mu.Lock()
 	now := n.now()
 	soon := l.auditedAt != 0 && now-l.auditedAt < auditTime/2
@@ -66,7 +66,7 @@ func (n *Node) testify(l *link, m audit) {
 		certificates = append(certificates, h.Certificate)
 	}
 	for _, c := range certificates {
-		t := testimony{Certificate: c}
+		t := auditReply{Certificate: c}
 		var err error
 		if c.Size > m.Size && m.Size > 0 {
 			t.Root, t.Proof, err = n.cfg.Log.Prove(m.Size, c.Size)

@@ -35,9 +35,9 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagCut: func(r *wire.Reader) message {
 		return cut{stripe.ReadSeal(r), readSet(r), r.U32(), readCertificate(r), r.Bytes()}
 	},
-	tagShared:    func(r *wire.Reader) message { return shared{r.I64(), readSet(r)} },
-	tagAudit:     func(r *wire.Reader) message { return audit{r.U64()} },
-	tagTestimony: readTestimony,
+	tagShared:     func(r *wire.Reader) message { return shared{r.I64(), readSet(r)} },
+	tagAudit:      func(r *wire.Reader) message { return audit{r.U64()} },
+	tagAuditReply: readAuditReply,
 
 	tagEndorsed:     readEndorsed,
 	tagAttend:       func(r *wire.Reader) message { return attend(r.Bool()) },
@@ -135,8 +135,8 @@ func readNotice(r *wire.Reader) message {
 	}
 }
 
-func readTestimony(r *wire.Reader) message {
-	m := testimony{Certificate: readCertificate(r)}
+func readAuditReply(r *wire.Reader) message {
+	m := auditReply{Certificate: readCertificate(r)}
 	r.Fill(m.Root[:])
 	m.Proof = make([]verify.Hash, r.Count(len(m.Root)))
 	for i := range m.Proof {

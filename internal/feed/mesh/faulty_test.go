@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/local"
 	"tally/internal/feed/roster"
 	"tally/internal/feed/route"
-	"tally/internal/net/pki"
 	"tally/internal/testing/kit/logtest"
 )
 

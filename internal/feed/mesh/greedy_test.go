@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"tally/internal/base/budget"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/roster"
 	"tally/internal/feed/route"
 	"tally/internal/feed/stripe"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 
@@ -170,7 +170,7 @@ func (q *Inquiry) Vouches(ctx context.Context, c verify.Certificate, address str
 	ctx, cancel := context.WithTimeout(ctx, inquiryTime)
 	defer cancel()
 	q.node.exchange(ctx, address, []message{audit{c.Size}}, func(m message) {
-		if t, is := m.(testimony); is {
+		if t, is := m.(auditReply); is {
 			doubting = slices.DeleteFunc(doubting, func(h *verify.History) bool { return h.CheckPrefix(c, t.Proof, t.Certificate) == nil })
 		}
 	})

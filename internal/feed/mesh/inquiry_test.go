@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tally/internal/base/alarm"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed"
 	"tally/internal/feed/feedtest"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

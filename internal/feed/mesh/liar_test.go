@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/local"
 	"tally/internal/feed/roster"
 	"tally/internal/feed/stripe"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"
@@ -227,7 +227,7 @@ func FuzzDecode(f *testing.F) {
 		hello{"a:1", true, 3}, handover(log.Handovers[0]), holding{1, 2, 3}, subscribe{5, 4, true}, chunk{sealed.Chunk(5), true},
 		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true}, part{1, 2, block}, refusal{7}, nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},
 		enrol{Name: "l", Address: "l:1"}, complaint{"l", "m", true}, rosterHint{2, []roster.Member{{Name: "l", Address: "l:1", Place: 3}}},
-		notice{Reign: 2, Seat: 1}, cut{sealed.Seal, 7, 9, block.Certificate, block.Order}, shared{1, 2}, audit{9}, testimony{block.Certificate, verify.Hash{1}, []verify.Hash{{2}}},
+		notice{Reign: 2, Seat: 1}, cut{sealed.Seal, 7, 9, block.Certificate, block.Order}, shared{1, 2}, audit{9}, auditReply{block.Certificate, verify.Hash{1}, []verify.Hash{{2}}},
 	} {
 		raw := appendFrame(nil, m)[4:]
 		if _, err := decode(raw); err != nil {

@@ -13,10 +13,10 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/base/wire"
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/route"
 	"tally/internal/feed/stripe"
 	"tally/internal/net/frame"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/verify"
 )
@@ -52,13 +52,13 @@ type link struct {
 	hello         // the peer's
 	called string // the address that this end dialled; empty if the peer did
 
-	openedAt  time.Duration
-	readAt    atomic.Int64 // when its last bytes came
-	partAt    atomic.Int64 // when the last bytes of a range came
-	attestee  atomic.Bool  // the peer asks for attestations
-	inPart    bool         // the frame that is being read is one; the reader's own
-	pacing    pacing       // the writer's own
-	testimony testimony    // the last that came; the reader's own
+	openedAt   time.Duration
+	readAt     atomic.Int64 // when its last bytes came
+	partAt     atomic.Int64 // when the last bytes of a range came
+	attestee   atomic.Bool  // the peer asks for attestations
+	inPart     bool         // the frame that is being read is one; the reader's own
+	pacing     pacing       // the writer's own
+	auditReply auditReply   // the last that came; the reader's own
 
 	wake chan struct{}
 	mu   sync.Mutex
@@ -81,7 +81,7 @@ type link struct {
 	long        *request            // the one of those that may hold more than longRange
 	laidOut     bool                // the layout gives it some of the admitted stripes
 	silentLooks int                 // since it was pinged
-	audits      int                 // testimonies that may still come
+	audits      int                 // audit replies that may still come
 	auditedAt   time.Duration
 	attestor    bool   // this end has asked for attestations
 	hinted      uint64 // the version of the last roster sent, or heard

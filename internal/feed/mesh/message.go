@@ -33,7 +33,7 @@ const (
 	tagCut
 	tagShared
 	tagAudit
-	tagTestimony
+	tagAuditReply
 	tagEndorsed // This and those after it wait for rules 4.
 	tagAttend
 	tagAttestation
@@ -103,10 +103,10 @@ type (
 		Block int64      // the seal's Sent
 		Reach stripe.Set // the stripes whose heads the voter hears from
 	}
-	// audit asks for certificates to compare with a log of a size. Each comes as a testimony.
+	// audit asks for certificates to compare with a log of a size. Each comes as an auditReply.
 	// One also goes unasked just before a part with a certificate of an earlier epoch, and has the proof from there.
-	audit     struct{ Size uint64 }
-	testimony struct {
+	audit      struct{ Size uint64 }
+	auditReply struct {
 		Certificate verify.Certificate
 		Root        verify.Hash
 		Proof       []verify.Hash
@@ -283,8 +283,8 @@ func (m audit) encode(w *wire.Writer) {
 	w.U64(m.Size)
 }
 
-func (m testimony) encode(w *wire.Writer) {
-	w.U8(tagTestimony)
+func (m auditReply) encode(w *wire.Writer) {
+	w.U8(tagAuditReply)
 	*w = m.Certificate.Append(*w)
 	w.Raw(m.Root[:])
 	w.U32(uint32(len(m.Proof)))

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/verify"
 )
 
@@ -71,7 +71,7 @@ func (l *learner) awaitProof(p *parcel) {
 	defer cancel()
 	proved := false
 	answered := l.exchange(ctx, q.link.called, []message{audit{p.end}}, func(m message) {
-		if t, is := m.(testimony); is && !proved {
+		if t, is := m.(auditReply); is && !proved {
 			p.onward = t
 			proved = !l.doubts(p)
 		}
@@ -109,5 +109,5 @@ func (n *Node) onward(c verify.Certificate) message {
 	if err != nil {
 		return nil
 	}
-	return testimony{newest, root, proof}
+	return auditReply{newest, root, proof}
 }

@@ -80,7 +80,7 @@ type parcel struct {
 	end       uint64
 	bytes     int
 	certified bool
-	onward    testimony // what came just before a range's certificate
+	onward    auditReply // what came just before a range's certificate
 
 	sealed  *block // where it came from: one of these two
 	fetched *request

@@ -85,7 +85,7 @@ func (n *Node) answer(l *link, m message) error {
 	case attend:
 		n.step(func(time.Duration) { n.setAttestee(l, bool(m)) })
 	case audit:
-		n.testify(l, m)
+		n.answerAudit(l, m)
 	default:
 		if n.sealer == nil {
 			return unexpected(m)

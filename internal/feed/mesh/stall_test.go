@@ -8,11 +8,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed"
 	"tally/internal/feed/feedtest"
 	"tally/internal/feed/roster"
 	"tally/internal/feed/route"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 )

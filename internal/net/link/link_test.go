@@ -16,8 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"

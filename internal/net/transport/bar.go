@@ -5,7 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // barredText begins the refusal of a caller whose certificate is valid, and whom the node bars all the same.

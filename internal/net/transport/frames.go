@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/net/frame"
-	"tally/internal/net/pki"
 )
 
 const (

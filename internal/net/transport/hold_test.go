@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
 )

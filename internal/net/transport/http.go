@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // ErrCredential marks an HTTP request whose TLS certificate the node did not accept.

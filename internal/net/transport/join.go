@@ -6,7 +6,7 @@ import (
 	"errors"
 	"net"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/tcp"
 )
 

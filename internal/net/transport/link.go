@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tally/internal/base/budget"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/tcp"
 )
 

@@ -4,7 +4,7 @@ import (
 	"net"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // When a certificate expires or its authority is retired, its connection lasts for lapseGrace, so that requests

@@ -15,8 +15,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/net/transport"
 )
 

@@ -24,7 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/base/budget"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/tcp"
 )
 

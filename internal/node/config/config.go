@@ -22,8 +22,8 @@ import (
 	"tally/internal/base/budget"
 	"tally/internal/base/hostport"
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/tcp"
 	"tally/internal/net/transport"
 	"tally/verify"
@@ -71,7 +71,7 @@ type Node struct {
 	Data    string   `json:"data"`               // the data folder
 	Address string   `json:"address"`            // host:port at which others reach this node
 	Listen  string   `json:"listen,omitempty"`   // host:port to bind, if that is not Address
-	MarkDir string   `json:"mark_dir,omitempty"` // memory-backed folder for the continuity mark
+	MarkDir string   `json:"mark_dir,omitempty"` // memory-backed folder for the rollback marker
 	Peers   []string `json:"peers,omitempty"`    // nodes to ask first, besides the voters in the genesis
 	Thin    bool     `json:"thin,omitempty"`     // a learner leaves attachments out
 	FanOut  int      `json:"fan_out,omitempty"`  // ignored; files written for the second release may have it

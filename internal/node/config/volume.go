@@ -3,7 +3,7 @@ package config
 import (
 	"path/filepath"
 
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
 )
 
 // CheckVolume refuses a data folder that a voter has noted to be on a volume, if that is not mounted.

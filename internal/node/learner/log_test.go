@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/roster"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
 	"tally/internal/state"
 	"tally/internal/testing/kit/logtest"
 	"tally/verify"

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tally/internal/credentials/pki"
+	"tally/internal/credentials/pki/pkitest"
 	"tally/internal/net/frame"
-	"tally/internal/net/pki"
-	"tally/internal/net/pki/pkitest"
 	"tally/internal/net/transport"
 	"tally/internal/notary"
 	"tally/internal/notary/registry"

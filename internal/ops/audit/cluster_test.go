@@ -12,7 +12,7 @@ import (
 
 	"tally/client"
 	"tally/internal/base/widejson"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"

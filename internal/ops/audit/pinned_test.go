@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tally/internal/base/widejson"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/audit"
 	"tally/internal/ops/cli"
 	"tally/internal/testing/kit/logtest"

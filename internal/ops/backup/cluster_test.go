@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tally/internal/base/widejson"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/loadtest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"

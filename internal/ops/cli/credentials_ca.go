@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"

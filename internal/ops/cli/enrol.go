@@ -14,8 +14,8 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"

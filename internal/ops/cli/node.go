@@ -13,7 +13,7 @@ import (
 
 	"tally/internal/base/logqueue"
 	"tally/internal/base/tuning"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
 )

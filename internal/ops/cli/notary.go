@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/notary/registry"
 	"tally/internal/ops/operator"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/node/archivist"
 	"tally/internal/ops/operator"

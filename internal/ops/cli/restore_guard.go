@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/retention"
 	"tally/verify"

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/notary/lease"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"

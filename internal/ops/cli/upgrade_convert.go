@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/convert"
 	"tally/internal/ops/operator"
 	"tally/ledger"

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 	"tally/verify"

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

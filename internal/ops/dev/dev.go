@@ -16,7 +16,7 @@ import (
 
 	"tally/internal/base/child"
 	"tally/internal/base/wait"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/storage/disk"

@@ -47,7 +47,7 @@ func (r *resumption) askForCallers(ctx context.Context, voters []Node) (hearsay,
 		if err != nil {
 			return h, err
 		}
-		certificate, history, err := admin.CheckTestimony(list.GetKept(), history)
+		certificate, history, err := admin.CheckCertificateReport(list.GetKept(), history)
 		if err != nil {
 			return h, fmt.Errorf("what voter %s has kept of a witness: %w", voter.Name, err)
 		}
@@ -138,8 +138,8 @@ func (r *resumption) keepNewest(ctx context.Context, witnesses []Witness, voters
 	defer cancel()
 	for _, voter := range voters {
 		if voter.Status != nil { // One that fails this, or is too old for it, leaves the folder's copy.
-			testimony := admin.Testimony(*newest.Certificate, newest.history, newestMembership(voter.Status).GetEpoch())
-			_, _ = service(r.http, voter.Address).Depose(ctx, &tallyv1.DeposeRequest{Testimony: testimony})
+			report := admin.CertificateReport(*newest.Certificate, newest.history, newestMembership(voter.Status).GetEpoch())
+			_, _ = service(r.http, voter.Address).Depose(ctx, &tallyv1.DeposeRequest{Testimony: report})
 		}
 	}
 	return r.Folder.Remember(*newest.Certificate, newest.history)

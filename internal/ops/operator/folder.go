@@ -121,7 +121,7 @@ func (o *Operator) SightChanges(ctx context.Context, f Folder) error {
 // SightAt has the folder keep one node's newest certificate.
 func (o *Operator) SightAt(ctx context.Context, address string, f Folder) error {
 	w := Witness{Address: address}
-	if o.testimony(ctx, &w, nil, false); w.Certificate == nil {
+	if o.askWitness(ctx, &w, nil, false); w.Certificate == nil {
 		return w.Err
 	}
 	return f.Remember(*w.Certificate, w.history)

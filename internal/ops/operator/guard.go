@@ -49,7 +49,7 @@ func (o *Operator) AwaitOthersVoting(ctx context.Context, membership verify.Memb
 			}
 			w := Witness{Address: seat.Address}
 			if w.Err = o.probe(ctx, seat.Address, Ready, seat.Identity); w.Err == nil {
-				o.testimony(ctx, &w, nil, false)
+				o.askWitness(ctx, &w, nil, false)
 			}
 			if w.Err != nil {
 				failures = append(failures, w.Err)

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/testing/kit/testcluster"
 )

@@ -102,7 +102,7 @@ func (o *Operator) heldBy(ctx context.Context, seat verify.Seat, without string,
 	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 { // Only a voter says where its log starts.
 		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, has lost or damaged part of its log, or runs an earlier build", name, seat.Address)
 	}
-	certificate, history, err := admin.CheckTestimony(response, known)
+	certificate, history, err := admin.CheckCertificateReport(response, known)
 	switch {
 	case err != nil:
 		return none, fmt.Errorf("%s: %w", name, err)

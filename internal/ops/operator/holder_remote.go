@@ -13,9 +13,9 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/net/frame/protoframe"
+	"tally/internal/recovery/mark"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
-	"tally/internal/storage/mark"
 )
 
 // errCannotAsk is a node of an earlier build, which does not say what it holds.

@@ -45,7 +45,7 @@ func (o *Operator) newestMembership(ctx context.Context, known verify.Membership
 	var asking sync.WaitGroup
 	for i, address := range addresses {
 		witnesses[i].Address = address
-		asking.Go(func() { o.testimony(ctx, &witnesses[i], nil, false) })
+		asking.Go(func() { o.askWitness(ctx, &witnesses[i], nil, false) })
 	}
 	asking.Wait()
 	for _, w := range witnesses {

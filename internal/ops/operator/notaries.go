@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/verify"
 )

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/notary/appointment"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"

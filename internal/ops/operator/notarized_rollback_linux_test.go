@@ -13,7 +13,7 @@ import (
 
 	"tally/client"
 	"tally/internal/consensus"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive/s3test"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )

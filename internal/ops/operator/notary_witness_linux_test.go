@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
 	"tally/internal/testing/kit/testcluster"
 )

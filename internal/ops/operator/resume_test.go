@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/replica"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"

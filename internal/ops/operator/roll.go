@@ -97,9 +97,9 @@ func (c *court) hear(ctx context.Context, node Node, archive bool) Witness {
 	c.mu.Lock()
 	known := c.known
 	c.mu.Unlock()
-	c.testimony(ctx, &w, known, archive)
+	c.askWitness(ctx, &w, known, archive)
 	if errors.Is(w.Err, errUnproved) { // it may be on another history, which only its own handovers prove
-		c.testimony(ctx, &w, nil, archive)
+		c.askWitness(ctx, &w, nil, archive)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -114,8 +114,8 @@ var (
 	errNoArchive = errors.New("it has no archive")
 )
 
-// testimony fills in what a witness shows, verified from the known memberships, or from the genesis if known is nil.
-func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.History, archive bool) {
+// askWitness fills in what a witness shows, verified from the known memberships, or from the genesis if known is nil.
+func (o *Operator) askWitness(ctx context.Context, w *Witness, known *verify.History, archive bool) {
 	if known == nil {
 		if known, w.Err = verify.NewHistory(o.genesis); w.Err != nil {
 			return
@@ -131,7 +131,7 @@ func (o *Operator) testimony(ctx context.Context, w *Witness, known *verify.Hist
 	case err != nil:
 		w.Err = explain(w.Address, err)
 	case len(response.GetCertificate()) > 0:
-		certificate, history, err := admin.CheckTestimony(response, known)
+		certificate, history, err := admin.CheckCertificateReport(response, known)
 		if err != nil {
 			w.Err = fmt.Errorf("%w: %w", errUnproved, err)
 			return

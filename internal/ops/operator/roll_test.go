@@ -11,14 +11,14 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"
 )
 
-// beforeDepositions is the third release, whose learners show their certificates only to a caller.
-const beforeDepositions = "9bca2f6"
+// beforeLearnersReported is the third release, whose learners show their certificates only to a caller.
+const beforeLearnersReported = "9bca2f6"
 
 // apart copies the admin's folder to where it knows no learner, as the timer's is, and returns the flags that use it.
 func apart(t *testing.T, c *testcluster.Cluster) []string {
@@ -83,7 +83,7 @@ func TestALearnerOfAnyKindThatIsAheadStopsEveryResume(t *testing.T) {
 			t.Parallel()
 			random, program := rand.New(rand.NewPCG(uint64(seed), 0)), ""
 			if kind == "of the third release" {
-				program = testprogram.Release(t, beforeDepositions)
+				program = testprogram.Release(t, beforeLearnersReported)
 			}
 			c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1, SecondRules: program != ""})
 			site, timer, other := c.Learners[0], apart(t, c), apart(t, c)
@@ -205,7 +205,7 @@ func TestALearnerIsNoWitnessOfWhatItCopiedFromTheSuspects(t *testing.T) {
 
 func TestAnUpgradeMakesNoWitnessOfALearnerThatHasCopiedFromTheSuspects(t *testing.T) {
 	t.Parallel()
-	program := testprogram.Release(t, beforeDepositions)
+	program := testprogram.Release(t, beforeLearnersReported)
 	c := testcluster.Start(t, testcluster.Options{Learners: 2, SecondRules: true})
 	never, wentBack := c.Learners[0], c.Learners[1]
 	mustSave(t, c, "open", c.Learners...)
@@ -330,7 +330,7 @@ func TestALearnerOfACAThatTheDisksDoNotKnowStopsAResumeFromAnyFolder(t *testing.
 
 func TestTheFolderKeepsALearnersClaimBesideAnotherObjection(t *testing.T) {
 	t.Parallel()
-	program := testprogram.Release(t, beforeDepositions)
+	program := testprogram.Release(t, beforeLearnersReported)
 	c := testcluster.Start(t, testcluster.Options{SecondRules: true})
 	folder := append(apart(t, c), "--no-witnesses")
 	rollBack := copyVoters(t, c)

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"tally/internal/storage/mark"
+	"tally/internal/recovery/mark"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"

@@ -15,8 +15,8 @@ import (
 
 	"tally/internal/base/atomicfile"
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/tcp"
 	"tally/internal/node/config"
 )

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/notary/registry"
 	"tally/internal/ops/operator"

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 )
 

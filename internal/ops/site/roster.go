@@ -1,7 +1,7 @@
 package site
 
 import (
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/voter"
 	"tally/verify"

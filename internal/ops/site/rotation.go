@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 )

@@ -8,7 +8,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/verify"
 )

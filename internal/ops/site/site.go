@@ -22,8 +22,8 @@ import (
 	"time"
 
 	"tally/internal/base/atomicfile"
-	"tally/internal/net/enrol"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/enrol"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/verify"
 )

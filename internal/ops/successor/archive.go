@@ -152,7 +152,7 @@ func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 
 // consultArchive returns the archive, if it has sealed more than the source's log.
 // The survivors' sightings stand in for an archive that only the nodes can reach.
-func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error) {
+func (e *recoveredLog) consultArchive(ctx context.Context, r Request) (*sealed, error) {
 	places := r.archivePlaces()
 	unsighted := slices.Clone(places)
 	var most uint64
@@ -203,7 +203,7 @@ func (e *estate) consultArchive(ctx context.Context, r Request) (*sealed, error)
 }
 
 // takeSealed goes on with the archive's entries, as far as they are proved.
-func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
+func (e *recoveredLog) takeSealed(ctx context.Context, s *sealed) error {
 	from := e.frontier.Size()
 	if s == nil || s.Anchor.Size() <= from {
 		return nil
@@ -231,7 +231,7 @@ func (e *estate) takeSealed(ctx context.Context, s *sealed) error {
 }
 
 // takeUnsealed goes on with the packs before a thin learner's stretch, if no seal covers them. The stretch's certificate proves them.
-func (e *estate) takeUnsealed(ctx context.Context, r Request, stretches []*held) error {
+func (e *recoveredLog) takeUnsealed(ctx context.Context, r Request, stretches []*held) error {
 	if r.WithoutArchive {
 		return nil
 	}

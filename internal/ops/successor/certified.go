@@ -13,7 +13,7 @@ type Ancestor struct {
 }
 
 // certified leaves out the votes that only an earlier founding has certified.
-func (e *estate) certified(continued *verify.History) uint64 {
+func (e *recoveredLog) certified(continued *verify.History) uint64 {
 	eras := slices.DeleteFunc(continued.Eras(), func(era verify.Era) bool { return era.Start >= e.proved })
 	if len(eras) == 0 || !eras[len(eras)-1].Cluster.Carried() {
 		return e.proved
@@ -51,7 +51,7 @@ type Command struct {
 	Submitter string    `json:"submitter"`
 }
 
-func (e *estate) uncertified() (commands []Command) {
+func (e *recoveredLog) uncertified() (commands []Command) {
 	for _, entry := range e.extra {
 		if entry.index >= e.proved && entry.Kind.FromClient() {
 			commands = append(commands, Command{entry.index, entry.ID, entry.Submitter})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/postgres/pgtest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"

@@ -7,7 +7,7 @@ import (
 	"io"
 	"slices"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/replica/snapshot"
 	"tally/internal/state"
 	"tally/internal/storage/archive"

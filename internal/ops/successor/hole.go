@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/carried"
 	"tally/verify"
@@ -54,7 +54,7 @@ func (s Survivor) lendsAroundHole() bool {
 }
 
 // gatherAroundHole tries again on a thin survivor's snapshot, if the log that can be replayed ends before that survivor's. Otherwise it returns e.
-func (e *estate) gatherAroundHole(ctx context.Context, l lineage, r Request) (*estate, error) {
+func (e *recoveredLog) gatherAroundHole(ctx context.Context, l lineage, r Request) (*recoveredLog, error) {
 	ahead := slices.DeleteFunc(slices.Clone(r.Survivors), func(s Survivor) bool { return !s.Thin || s.First <= e.frontier.Size() })
 	if len(ahead) == 0 || r.GiveUp != "" || r.WithoutArchive {
 		return e, nil
@@ -72,7 +72,7 @@ func (e *estate) gatherAroundHole(ctx context.Context, l lineage, r Request) (*e
 }
 
 // takeAfterSnapshot completes the entries between a thin source's snapshot and the end of its log.
-func (e *estate) takeAfterSnapshot(all []*held) error {
+func (e *recoveredLog) takeAfterSnapshot(all []*held) error {
 	h, from := e.thinSource, e.source.Pruned.Snapshot
 	if h.First > from || from >= e.source.Size() || h.end() != e.source.Size() {
 		return fmt.Errorf("%w: %w", ErrWouldDrop, h.startsLate(e.source.Size(), from))
@@ -88,7 +88,7 @@ func (e *estate) takeAfterSnapshot(all []*held) error {
 }
 
 // carryAfterSnapshot writes those entries in the source's own blocks.
-func (e *estate) carryAfterSnapshot(to io.Writer) error {
+func (e *recoveredLog) carryAfterSnapshot(to io.Writer) error {
 	for rest, endings := e.afterSnapshot, e.thinSource.Endings; len(rest) > 0; endings = endings[1:] {
 		if len(endings) == 0 {
 			return fmt.Errorf("the file of %s has no certificate of entry %d; fence it again", e.source.Name, rest[0].index)
@@ -113,7 +113,7 @@ func (e *estate) carryAfterSnapshot(to io.Writer) error {
 }
 
 // forgetsIDs reports that the new voters could get the recent ids neither from the archive nor from a voter that keeps its seat.
-func (e *estate) forgetsIDs() bool {
+func (e *recoveredLog) forgetsIDs() bool {
 	return e.source.Pruned != nil && e.source.Pruned.LostIDs
 }
 

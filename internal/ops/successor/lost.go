@@ -13,7 +13,7 @@ import (
 
 // noteLost decides which entries may be inherited without their attachments. What a stalled successor gave up
 // stays lost only if a full survivor has stored that, so that founding again can bring the attachments back.
-func (e *estate) noteLost(l lineage, r Request) {
+func (e *recoveredLog) noteLost(l lineage, r Request) {
 	e.lost = slices.Clone(l.continued.Genesis().Lost())
 	for _, s := range r.Survivors {
 		for _, lost := range s.Lost {
@@ -26,7 +26,7 @@ func (e *estate) noteLost(l lineage, r Request) {
 }
 
 // salvageFrom looks for attachments past the archive's damage and its last seal, where only a survivor's entries prove them.
-func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify.Entry) verify.Entry {
+func (e *recoveredLog) salvageFrom(ctx context.Context, r Request) func(uint64, verify.Entry) verify.Entry {
 	open := sync.OnceValue(func() (all []*archive.Salvage) {
 		var failures error
 		for _, place := range r.archivePlaces() {
@@ -53,7 +53,7 @@ func (e *estate) salvageFrom(ctx context.Context, r Request) func(uint64, verify
 }
 
 // checkNoneLeftOut refuses to give up an attachment that a survivor may have in its log, before the part that is in its file.
-func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
+func (e *recoveredLog) checkNoneLeftOut(survivors []Survivor) error {
 	for _, entry := range slices.Concat(e.afterSnapshot, e.extra) {
 		index := entry.index
 		if entry.Withheld == nil || e.lost.Has(index) {
@@ -68,14 +68,14 @@ func (e *estate) checkNoneLeftOut(survivors []Survivor) error {
 	return nil
 }
 
-// lacking explains why the estate ends before a stretch's entries do.
-func (e *estate) lacking(h *held, size, index uint64) error {
+// lacking explains why the recovered log ends before a stretch's entries do.
+func (e *recoveredLog) lacking(h *held, size, index uint64) error {
 	const advice = "fence a full learner or a backup that has it, or add --without-attachments to keep the entries without the attachments that nobody has"
 	return errors.Join(fmt.Errorf("%s has %d entries, but no survivor has the attachment of entry %d; %s", h.name, size, index, advice), e.unsalvaged)
 }
 
-// allLost lists the estate's entries that lack their attachments. A range runs on over entries that never had one.
-func (e *estate) allLost() (all verify.Lost) {
+// allLost lists the recovered log's entries that lack their attachments. A range runs on over entries that never had one.
+func (e *recoveredLog) allLost() (all verify.Lost) {
 	size := e.frontier.Size()
 	for _, r := range e.lost {
 		if r.First < size {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"

@@ -17,7 +17,7 @@ import (
 	"tally/internal/base/jsonfile"
 	"tally/internal/base/wait"
 	"tally/internal/consensus"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/successor"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

@@ -12,19 +12,19 @@ import (
 	"tally/verify"
 )
 
-// mending turns a survivor's remains into stretches, as the estate reaches them.
+// mending turns a survivor's remains into stretches, as the recovered log reaches them.
 type mending struct {
-	Remains // its Blocks are those that the estate has not passed
+	Remains // its Blocks are those that the recovered log has not passed
 	name    string
 	cutAt   uint64               // the size of the survivor's log
-	ids     map[verify.ID]uint64 // those of the estate that bear on its journals, each with its index, or 0 if a survivor's log has it
+	ids     map[verify.ID]uint64 // those of the recovered log that bear on its journals, each with its index, or 0 if a survivor's log has it
 	bears   func(verify.ID) bool
 	// whole has its entries by leaf, for the attachments that a thin survivor lacks.
 	whole func() map[verify.Hash]verify.Entry
 }
 
 // beginMending needs the source to be chosen.
-func (e *estate) beginMending(survivors []Survivor) error {
+func (e *recoveredLog) beginMending(survivors []Survivor) error {
 	for _, s := range survivors {
 		for _, r := range s.Remains {
 			records, err := r.records()
@@ -49,7 +49,7 @@ func (e *estate) beginMending(survivors []Survivor) error {
 	return nil
 }
 
-func (e *estate) noteID(id verify.ID, index uint64) {
+func (e *recoveredLog) noteID(id verify.ID, index uint64) {
 	for _, m := range e.mendings {
 		if m.bears(id) {
 			m.ids[id] = index
@@ -79,7 +79,7 @@ func wholeEntries(blocks []Remnant, records []consensus.Record) map[verify.Hash]
 }
 
 // takeRemains goes on with the certified entries that were set aside, and adds the stretches that they make.
-func (e *estate) takeRemains(stretches []*held) []*held {
+func (e *recoveredLog) takeRemains(stretches []*held) []*held {
 	for _, m := range e.mendings {
 		for h := e.mend(m, stretches); h != nil; h = e.mend(m, stretches) {
 			stretches = append(stretches, h)
@@ -89,9 +89,9 @@ func (e *estate) takeRemains(stretches []*held) []*held {
 	return stretches
 }
 
-// mend returns the next blocks of some remains that continue the estate, or nil. What is damaged of the first may be
+// mend returns the next blocks of some remains that continue the recovered log, or nil. What is damaged of the first may be
 // among another survivor's votes, and a block whose record is gone among the voter's own. The certificate tells whether it is.
-func (e *estate) mend(m *mending, stretches []*held) *held {
+func (e *recoveredLog) mend(m *mending, stretches []*held) *held {
 	for len(m.Blocks) > 0 && m.Blocks[0].Certificate.Size < e.frontier.Size() {
 		m.Blocks = m.Blocks[1:]
 	}
@@ -155,7 +155,7 @@ func (h *held) grow(history *verify.History, lead []verify.Entry, blocks []Remna
 }
 
 // historyTo has the changes of membership up to a size that follow from the source's. If some disagree, listEras says so.
-func (e *estate) historyTo(size uint64, stretches []*held) *verify.History {
+func (e *recoveredLog) historyTo(size uint64, stretches []*held) *verify.History {
 	var all []verify.Handover
 	for _, r := range e.reads {
 		all = append(all, r.History.Handovers()...)
@@ -175,8 +175,8 @@ func (e *estate) historyTo(size uint64, stretches []*held) *verify.History {
 
 func byEpoch(a, b verify.Handover) int { return cmp.Compare(a.Membership.Epoch, b.Membership.Epoch) }
 
-// replay runs a journal that was set aside from the latest certificate within the estate.
-func (e *estate) replay(m *mending, journal [][]byte, stretches []*held) (_ *held, u consensus.Unfinished, _ error) {
+// replay runs a journal that was set aside from the latest certificate within the recovered log.
+func (e *recoveredLog) replay(m *mending, journal [][]byte, stretches []*held) (_ *held, u consensus.Unfinished, _ error) {
 	records, err := decodeRecords(journal)
 	if err != nil {
 		return nil, u, err
@@ -207,8 +207,8 @@ func (e *estate) replay(m *mending, journal [][]byte, stretches []*held) (_ *hel
 	return h, u, h.check(history)
 }
 
-// lastCertified is the latest end of a block within the estate, with its ordering state.
-func (e *estate) lastCertified(stretches []*held) (trust verify.Trust, order []byte, err error) {
+// lastCertified is the latest end of a block within the recovered log, with its ordering state.
+func (e *recoveredLog) lastCertified(stretches []*held) (trust verify.Trust, order []byte, err error) {
 	trust, order = e.trust, e.source.Order
 	for _, h := range stretches {
 		if len(h.Endings) == 0 || h.last.Size > e.frontier.Size() || !h.last.After(trust.Tail()) && trust.Tail() != (verify.Tail{}) {
@@ -224,7 +224,7 @@ func (e *estate) lastCertified(stretches []*held) (trust verify.Trust, order []b
 }
 
 // replayRemains adds the votes that were set aside, once no certified entry is left to take. It notes what the damage still keeps out.
-func (e *estate) replayRemains(stretches []*held) []*held {
+func (e *recoveredLog) replayRemains(stretches []*held) []*held {
 	for _, m := range e.mendings {
 		if n := len(m.Blocks); n > 0 {
 			e.owe(m.Blocks[n-1].Certificate.Size, m.stuckAt(e.frontier.Size()))

@@ -3,7 +3,7 @@ package successor_test
 import (
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit/testcluster"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"tally/internal/base/jsonfile"
 	"tally/internal/ops/successor"
+	"tally/internal/recovery/mark"
 	"tally/internal/replica"
-	"tally/internal/storage/mark"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

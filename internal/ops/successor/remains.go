@@ -6,7 +6,7 @@ import (
 
 	"tally/internal/consensus"
 	"tally/internal/consensus/position"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/store"
 	"tally/internal/voter"
 	"tally/verify"

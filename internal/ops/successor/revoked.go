@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/site"
 	"tally/verify"
 )

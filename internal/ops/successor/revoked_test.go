@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tally/internal/base/jsonfile"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"
 	"tally/internal/ops/successor"

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
 	"tally/internal/ops/site"

@@ -11,7 +11,7 @@ import (
 
 // takeVotes goes on with the survivors' uncertified slots. A lost voter may have completed the certificate of any of them,
 // and given receipts. So a vote is dropped only if its slot is known to be decided otherwise.
-func (e *estate) takeVotes(stretches []*held) error {
+func (e *recoveredLog) takeVotes(stretches []*held) error {
 	voters := slices.DeleteFunc(slices.Clone(stretches), func(h *held) bool {
 		return len(h.Tails) == 0 || !h.agrees(e.latest) || !e.isContinuedBy(h)
 	})
@@ -74,7 +74,7 @@ func (h *held) beforeClaim(u consensus.Unslotted) consensus.Unslotted {
 
 // oweLostVotes is for a founding in which no sitting voter has survived with all its votes. Nothing then says how many entries they were for.
 // If one has, the others are the two voters whose data any successor does without.
-func (e *estate) oweLostVotes(survivors []Survivor) {
+func (e *recoveredLog) oweLostVotes(survivors []Survivor) {
 	if slices.ContainsFunc(survivors, func(s Survivor) bool {
 		_, sits := e.trust.History().Membership().SeatOf(s.Name)
 		return sits && s.Key != nil && s.Certificate != nil && !s.LostVotes && !s.Restored

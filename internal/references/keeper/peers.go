@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/net/frame"
-	"tally/internal/net/pki"
 	"tally/internal/net/transport"
 	"tally/internal/references"
 	"tally/internal/references/runs"

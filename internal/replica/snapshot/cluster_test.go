@@ -12,7 +12,7 @@ import (
 
 	"tally/client"
 	"tally/internal/api/gen/tallyv1"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"

@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	"tally/internal/testing/kit/logtest"
 	"tally/machine"

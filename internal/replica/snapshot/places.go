@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"tally/internal/credentials/pki"
 	"tally/internal/feed/pace"
-	"tally/internal/net/pki"
 )
 
 const (

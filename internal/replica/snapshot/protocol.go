@@ -23,7 +23,7 @@ import (
 // Or the fetcher sends msgAskPrefix with two sizes, and the source msgPrefix with a root and its proof.
 // msgAskBeforeLoss is msgAskPrefix with a third size, up to which the entries after the prefix must have been given up.
 // Or it sends msgAskRoots with a height, a number and a count, and the source msgRoots with that many subtrees of packs.
-// Or it sends msgAskScraps with a scraps.Question, and the source msgScraps with its answer.
+// Or it sends msgAskFragments with a fragments.Question, and the source msgFragments with its answer.
 // The last id is a stand-in, which gives the source's forgotten boundary (see boundaryIndex).
 // The source may send msgRefusal, with a sentence, in place of any of its frames.
 // The version of all this is in the name of the transport's protocol.
@@ -40,8 +40,8 @@ const (
 	msgAskRoots
 	msgRoots
 	msgAskBeforeLoss
-	msgAskScraps
-	msgScraps
+	msgAskFragments
+	msgFragments
 )
 
 // maxQuestion is the longest body of a first frame.

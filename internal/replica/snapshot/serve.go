@@ -12,8 +12,8 @@ import (
 	"tally/internal/base/wire"
 	"tally/internal/net/transport"
 	"tally/internal/state"
+	"tally/internal/storage/fragments"
 	"tally/internal/storage/roots"
-	"tally/internal/storage/scraps"
 	"tally/internal/storage/store"
 	"tally/machine"
 )
@@ -35,8 +35,8 @@ type Source interface {
 	CheckGivenUp(from, to uint64) error
 	// Roots describes a run of subtrees of packs.
 	Roots(first roots.Subtree, count int) ([]roots.Node, error)
-	// Scraps gives what the node holds of a part of the log that the archive has lost.
-	Scraps(q scraps.Question) (scraps.Answer, error)
+	// Fragments gives what the node holds of a part of the log that the archive has lost.
+	Fragments(q fragments.Question) (fragments.Answer, error)
 }
 
 // Server sends snapshots to peers, under one budget for all of them.
@@ -68,8 +68,8 @@ func (s *Server) Serve(conn net.Conn) error {
 		return s.sendPrefixBeforeLoss(l, r.U64(), r.U64(), r.U64())
 	case kind == msgAskRoots:
 		return s.sendRoots(l, body)
-	case kind == msgAskScraps:
-		return s.sendScraps(l, body)
+	case kind == msgAskFragments:
+		return s.sendFragments(l, body)
 	}
 	release, err := s.places.Take(transport.PeerOf(conn))
 	if err != nil {

@@ -8,13 +8,13 @@ import (
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/fragments"
 	"tally/internal/storage/roots"
-	"tally/internal/storage/scraps"
 	"tally/verify"
 )
 
 // A skipped log may end inside a pack. Its entries there are proved through the hashes of the rest of that pack, which only the archive has.
-// So the node copies those beside the log, which then outlasts the pack's loss. They are claims, and package scraps proves them at each use.
+// So the node copies those beside the log, which then outlasts the pack's loss. They are claims, and package fragments proves them at each use.
 const (
 	onwardName = "onward"
 	// onwardTimeout bounds what a jump waits for the archive. Retention tries again later.
@@ -22,8 +22,8 @@ const (
 )
 
 // onwardFrom asks for the way from a log's last entry up to the root of its pack.
-func onwardFrom(size uint64) scraps.Question {
-	return scraps.Question{From: scraps.Name{N: size - 1}, Count: 1, Top: roots.PackLevel}
+func onwardFrom(size uint64) fragments.Question {
+	return fragments.Question{From: fragments.Name{N: size - 1}, Count: 1, Top: roots.PackLevel}
 }
 
 // KeepOnward copies those hashes for each skipped log that lacks them, as far as the archive has them.
@@ -41,23 +41,23 @@ func (s *Store) keepOnward(dir string, size uint64) {
 	ctx, cancel := context.WithTimeout(s.fetching, onwardTimeout)
 	defer cancel()
 	q := onwardFrom(size)
-	if answer, _ := s.archivedScraps(ctx, q); len(answer.Hashes) == 2*roots.PackLevel {
+	if answer, _ := s.archivedFragments(ctx, q); len(answer.Hashes) == 2*roots.PackLevel {
 		_ = disk.WriteFile(s.options.FS, filepath.Join(dir, onwardName), seal(answer.Encode(q))) // A full disk must not stop the jump.
 	}
 }
 
 // onward gives nil unless the folder has a sound copy.
-func (s *Store) onward(dir string, size uint64) map[scraps.Name][trees]verify.Hash {
+func (s *Store) onward(dir string, size uint64) map[fragments.Name][trees]verify.Hash {
 	file, _ := disk.ReadFile(s.options.FS, filepath.Join(dir, onwardName))
 	data, sound := unseal(file)
-	if answer, err := scraps.ParseAnswer(onwardFrom(size), data); sound && err == nil {
+	if answer, err := fragments.ParseAnswer(onwardFrom(size), data); sound && err == nil {
 		return answer.Hashes
 	}
 	return nil
 }
 
 // addOnward adds the copied hashes that an answer lacks.
-func (s *Store) addOnward(answer *scraps.Answer, k skip) {
+func (s *Store) addOnward(answer *fragments.Answer, k skip) {
 	if hashes := s.onward(k.dir, k.end.Size()); hashes != nil {
 		maps.Copy(hashes, answer.Hashes)
 		answer.Hashes = hashes

@@ -9,8 +9,8 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/fragments"
 	"tally/internal/storage/roots"
-	"tally/internal/storage/scraps"
 )
 
 const (
@@ -98,7 +98,7 @@ func (s *Store) findRoots(ctx context.Context, first roots.Subtree, count int) (
 	}
 	v := s.view.Load()
 	return roots.Each(first, count, func(of roots.Subtree) (roots.Node, error) {
-		if name := (scraps.Name{Level: roots.PackLevel + of.Height, N: of.N}); name.End() <= v.first() {
+		if name := (fragments.Name{Level: roots.PackLevel + of.Height, N: of.N}); name.End() <= v.first() {
 			if hashes, found := s.lostHashes(ctx, v, name); found {
 				return roots.Node{Hashes: hashes, IDs: roots.AnyIDs}, nil
 			}

@@ -33,8 +33,8 @@ import (
 	"tally/internal/base/alarm"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
+	"tally/internal/storage/fragments"
 	"tally/internal/storage/roots"
-	"tally/internal/storage/scraps"
 	"tally/verify"
 )
 
@@ -146,8 +146,8 @@ type openFolder struct {
 	backing        backing
 	falsePacks     falsePacks
 	voters         atomic.Pointer[func() []roots.Source]
-	peers          atomic.Pointer[func() []scraps.Peer]
-	scraps         *scraps.Finder
+	peers          atomic.Pointer[func() []fragments.Peer]
+	fragments      *fragments.Finder
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.
 
 	ctx     context.Context // ends at Close
@@ -189,7 +189,7 @@ func openOnce(o Options, firstLook bool) (*Store, error) {
 	s := &Store{caller: context.Background()}
 	s.openFolder = &openFolder{options: o, cluster: o.Genesis.ID(), dirty: make(chan struct{}, 1), urgent: make(chan struct{}, 1), flushed: make(chan struct{}, 1)}
 	s.grown = make(chan struct{}, 1)
-	s.idle, s.scraps = make(idleReaders, maxIdleReaders), scraps.NewFinder()
+	s.idle, s.fragments = make(idleReaders, maxIdleReaders), fragments.NewFinder()
 	s.repairs, s.falsePacks.found = newRepairer(s), make(chan struct{}, 1)
 	s.UseArchive(o.Archive, o.Retain > 0)
 	s.ctx, s.cancel = context.WithCancel(context.Background())

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tally/internal/base/wait"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )

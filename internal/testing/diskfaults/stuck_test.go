@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit/testcluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/s3test"
 	"tally/internal/storage/store"

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )

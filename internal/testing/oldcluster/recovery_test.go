@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"

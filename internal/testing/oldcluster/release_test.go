@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/storage/archive"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"

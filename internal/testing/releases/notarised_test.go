@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"testing"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/kit/testprogram"

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 

@@ -81,7 +81,7 @@ func (l *learner) follow() {
 		w.submit(pick(w, w.machines...), verify.Entry{Kind: verify.KindBarrier, Command: l.nonce[:]})
 	}
 	if !w.noWitnesses {
-		w.depose(l.at)
+		w.reportCertificate(l.at)
 	}
 	source := pick(w, w.machines...)
 	if source.process == nil {
@@ -106,8 +106,8 @@ func (l *learner) follow() {
 	}
 }
 
-// depose shows a witness's certificate to each voter whose log lacks it.
-func (w *world) depose(e ending, but ...*machine) {
+// reportCertificate shows a witness's certificate to each voter whose log lacks it.
+func (w *world) reportCertificate(e ending, but ...*machine) {
 	for _, m := range w.machines {
 		if m.running() && e.After(last(m.blocks).Tail) && !slices.Contains(but, m) {
 			m.meet(e.Certificate)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 )
 
 func TestAPowerCutThatCostsOneDiskNeedsNoOperator(t *testing.T) {

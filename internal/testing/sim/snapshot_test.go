@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
+	"tally/internal/recovery/rollback"
 
 	testkit "tally/internal/testing/kit"
 )
@@ -17,8 +17,8 @@ type snapshotPlay struct {
 	stuck    bool // it finishes no sync from before the snapshot until it is stopped
 	away     bool // it hears nobody from before the snapshot on
 	indirect bool // it hears only the third voter meanwhile
-	// deposed has a learner show it the last certificate, soon after the log has stopped. The learner reaches no other voter.
-	deposed bool
+	// reported has a learner show it the last certificate, soon after the log has stopped. The learner reaches no other voter.
+	reported bool
 }
 
 // playSnapshot takes a snapshot of one voter's disk and mark, and lets all three go on. One peer is then cut off or stopped,
@@ -73,13 +73,13 @@ func playSnapshot(seed uint64, play snapshotPlay) Result {
 	if play.away || play.indirect {
 		pass(w.timing.WitnessWait())
 	}
-	if newest := last(partner.blocks); play.deposed {
+	if newest := last(partner.blocks); play.reported {
 		w.after(1750*ms, func() {
 			w.every(250*ms, func() bool {
-				w.depose(newest, goer, partner)
+				w.reportCertificate(newest, goer, partner)
 				return true
 			})
-			w.depose(newest, goer, partner)
+			w.reportCertificate(newest, goer, partner)
 		})
 	}
 	partner.off = true
@@ -145,7 +145,7 @@ func TestWithoutCountsASnapshotOfMemoryForksTheLog(t *testing.T) {
 func TestAVoterThatGoesBackBesideAPeerThatWasAwayIsFoundOutByALearner(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		if r := playSnapshot(seed, snapshotPlay{away: true, deposed: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
+		if r := playSnapshot(seed, snapshotPlay{away: true, reported: true}); r.Promise != "" || r.Stats["snapshots found out"] != 1 {
 			t.Errorf("seed %d: %s %s, with %v", seed, r.Promise, r.Detail, r.Stats)
 		}
 	}
@@ -164,7 +164,7 @@ func TestAVoterThatGoesBackIsFoundOutByAPeerThatHeardOnlyTheThird(t *testing.T) 
 // A leader that goes back while it runs proposes and signs at once, before anybody can tell it.
 func TestWhatARunningLeaderSaysBeforeItIsFoundOutCountsForNothing(t *testing.T) {
 	t.Parallel()
-	for _, deposedAfter := range []time.Duration{100 * ms, 900 * ms, 1750 * ms} {
+	for _, reportedAfter := range []time.Duration{100 * ms, 900 * ms, 1750 * ms} {
 		s := newBench(t, 12*ms, 22*ms, 28*ms)
 		s.net.streams = nil
 		leader, partner, away := s.machines[a], s.machines[b], s.machines[c]
@@ -197,11 +197,11 @@ func TestWhatARunningLeaderSaysBeforeItIsFoundOutCountsForNothing(t *testing.T) 
 		away.start()
 		join(leader, away, ms)
 		leader.reverted, leader.lostTime, leader.pausedUntil, leader.wake = true, s.now-takenAt, 0, 0
-		s.after(deposedAfter, func() { s.depose(newest, leader) })
+		s.after(reportedAfter, func() { s.reportCertificate(newest, leader) })
 		s.runUntil(s.now+5*time.Second, nil)
 		s.truth.checkCertificates()
 		if r := s.result; r.Promise != "" || r.Stats["snapshots found out"] != 1 {
-			t.Errorf("told after %v: %s %s, with %v", deposedAfter, r.Promise, r.Detail, r.Stats)
+			t.Errorf("told after %v: %s %s, with %v", reportedAfter, r.Promise, r.Detail, r.Stats)
 		}
 	}
 }
@@ -270,7 +270,7 @@ func TestAVoterTakesNoPartInAnEpochThatAWitnessHasProvedOver(t *testing.T) {
 	for _, told := range []int{a, c} {
 		s, newest := goBackBeforeAReboot(t)
 		switchOn(s.machines[a], s.machines[c])
-		s.after(time.Second, func() { s.depose(newest, s.machines[a+c-told]) })
+		s.after(time.Second, func() { s.reportCertificate(newest, s.machines[a+c-told]) })
 		s.pass(8 * time.Second)
 		s.wantOneHistory(1)
 	}
@@ -304,7 +304,7 @@ func TestThreeVotersThatGoBackTogetherWaitForALearner(t *testing.T) {
 	}
 	s.pass(time.Second) // until no message of their first lives is under way
 	switchOn(s.machines...)
-	s.after(1750*ms, func() { s.depose(newest) })
+	s.after(1750*ms, func() { s.reportCertificate(newest) })
 	s.pass(5 * time.Second)
 	s.truth.checkCertificates()
 	if r := s.result; r.Promise != "" || r.Stats["snapshots found out"] != 2 {

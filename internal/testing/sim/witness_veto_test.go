@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tally/internal/consensus"
-	"tally/internal/consensus/rollback"
 	"tally/internal/notary"
+	"tally/internal/recovery/rollback"
 )
 
 // copyRegion returns what reboots a voter, and puts its disk and its notary back to this moment.

@@ -1199,7 +1199,7 @@ type Caller struct {
 	VerifiedIndex uint64 `protobuf:"varint,3,opt,name=verified_index,json=verifiedIndex,proto3" json:"verified_index,omitempty"`
 	// Its last call was refused, because the log does not list its key.
 	Refused bool `protobuf:"varint,4,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The last that it deposed and the voter verified, without handovers.
+	// The last certificate that it reported and the voter verified, without handovers.
 	Testimony      *TestifyResponse `protobuf:"bytes,5,opt,name=testimony,proto3" json:"testimony,omitempty"`
 	TestimonyAgeMs int64            `protobuf:"varint,6,opt,name=testimony_age_ms,json=testimonyAgeMs,proto3" json:"testimony_age_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1346,7 +1346,7 @@ type ExamineResponse struct {
 	Cause string `protobuf:"bytes,8,opt,name=cause,proto3" json:"cause,omitempty"`
 	// It knows that it lost data.
 	Lost bool `protobuf:"varint,9,opt,name=lost,proto3" json:"lost,omitempty"`
-	// Its last continuity mark may still be on another host, or in another folder.
+	// Its last rollback marker may still be on another host, or in another folder.
 	Elsewhere bool `protobuf:"varint,10,opt,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	// The permit that it holds, or 0.
 	Permit uint64 `protobuf:"varint,11,opt,name=permit,proto3" json:"permit,omitempty"`

@@ -49,7 +49,7 @@ type NodeStatus struct {
 	Notary *NotaryStatus `protobuf:"bytes,24,opt,name=notary,proto3" json:"notary,omitempty"`
 	// The addresses of the notaries that its log lists, by their voters' names.
 	Notaries map[string]string `protobuf:"bytes,25,rep,name=notaries,proto3" json:"notaries,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The format of its continuity mark. A voter that reports none takes any three voters as a quorum, and no permit.
+	// The format of its rollback marker. A voter that reports none takes any three voters as a quorum, and no permit.
 	MarkVersion   uint32 `protobuf:"varint,30,opt,name=mark_version,json=markVersion,proto3" json:"mark_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

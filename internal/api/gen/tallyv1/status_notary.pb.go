@@ -159,7 +159,7 @@ type NotaryLink struct {
 	Certificate []byte `protobuf:"bytes,9,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The notary that the voter will use once the log lists its next key, or empty.
 	NextAddress string `protobuf:"bytes,10,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
-	// Whether the voter's continuity mark proves its disk for its listed key, whatever has become of that key's notary.
+	// Whether the voter's rollback marker proves its disk for its listed key, whatever has become of that key's notary.
 	Marked bool `protobuf:"varint,11,opt,name=marked,proto3" json:"marked,omitempty"`
 	// Whether the notary vouches for the voter, and either the voter is proven or the notary has run ever since it was.
 	Assured bool `protobuf:"varint,13,opt,name=assured,proto3" json:"assured,omitempty"`

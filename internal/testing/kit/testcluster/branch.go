@@ -4,7 +4,7 @@ import (
 	"os"
 
 	"tally/client"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // AddBranch returns a branch with the credential in a user's folder. It does not start it.

@@ -25,7 +25,7 @@ func RawCopy(t testing.TB, dir string) (putBack func()) {
 	}
 }
 
-// VotesMark is the file of a voter's continuity mark.
+// VotesMark is the file of a voter's rollback marker.
 func (n *Node) VotesMark() string {
 	return logtest.Must(filepath.Glob(filepath.Join(n.MarkDir, "*.votes.mark")))[0]
 }

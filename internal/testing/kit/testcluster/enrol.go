@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 )
 
 // Invite returns the token of a new name. The test must have run tally credentials delegate.

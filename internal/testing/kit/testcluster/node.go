@@ -16,7 +16,7 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/child"
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
 )
 
@@ -177,7 +177,7 @@ var awake = regexp.MustCompile(`(?m)^State:\s+[RSD]`)
 // Resume undoes Pause.
 func (n *Node) Resume() { n.child().Signal(syscall.SIGCONT) }
 
-// LoseMark deletes a stopped node's continuity marks, as a reboot does.
+// LoseMark deletes a stopped node's rollback markers, as a reboot does.
 func (n *Node) LoseMark() { n.cluster.must(os.RemoveAll(n.MarkDir)) }
 
 // Wipe deletes a stopped node's data folder.

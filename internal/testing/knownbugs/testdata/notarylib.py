@@ -54,7 +54,7 @@ class Notarised(Cluster):
             raise Setup("the upgrade does not finish")
 
     def power_off(self, *names):
-        """Kills these nodes, or all. Their continuity marks go, and their hosts get new boot ids."""
+        """Kills these nodes, or all. Their rollback markers go, and their hosts get new boot ids."""
         names = names or self.running()
         self.stop(*names, how=signal.SIGKILL)
         for name in names:

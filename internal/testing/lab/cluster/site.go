@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"tally/internal/net/pki"
+	"tally/internal/credentials/pki"
 	"tally/internal/ops/site"
 )
 
