@@ -93,6 +93,17 @@ func TestRunWithFaultsOfNotaries(t *testing.T) {
 	}
 }
 
+func TestWithheldNodesAreJudgedAndTheirStalenessCounts(t *testing.T) {
+	t.Parallel()
+	report := reportOf(t, 0, "run", "--dir", t.TempDir(), "--duration", "3s", "--learners", "1", lightScenario(t, `
+		{"at": "0s", "do": "withhold", "target": "learners:100%", "percent": 60, "turns": ["200ms", "300ms"]},
+		{"at": "0s", "do": "withhold", "target": "voter:c", "percent": 25, "for": "1s"}`))
+	own := report.Events[0].Staleness
+	if own == nil || own.Max == nil || report.Staleness.Max == nil || *own.Max != *report.Staleness.Max || len(report.Seconds) != 3 {
+		t.Errorf("in %d seconds the learner was stale by %+v, and all learners by %+v", len(report.Seconds), own, report.Staleness)
+	}
+}
+
 func runWithFaults(t *testing.T, scenarioOf func(t *testing.T, events string) string) {
 	dir := t.TempDir()
 	report := reportOf(t, 0, "run", "--dir", dir, scenarioOf(t, `

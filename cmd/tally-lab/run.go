@@ -22,6 +22,9 @@ func withScenario(body func(cmd *cobra.Command, sc *scenario.Scenario, rest []st
 		if err != nil {
 			return err
 		}
+		if err := overrideOf(cmd.Flags()).Apply(sc); err != nil {
+			return fmt.Errorf("%s with these flags: %w", args[0], err)
+		}
 		return body(cmd, sc, args[1:])
 	}
 }
@@ -52,6 +55,7 @@ func runCommand() *cobra.Command {
 	}
 	reportFlag(cmd, &reportFile)
 	optionFlags(cmd, &options)
+	overrideFlags(cmd)
 	cmd.Flags().IntVar(&options.VoterCores, "voter-cores", 0, "set this many processors apart for each voter, and others for the learners")
 	return cmd
 }

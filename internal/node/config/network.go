@@ -17,5 +17,6 @@ func Dialer(a Access) (transport.DialFunc, error) {
 	if a.network != nil {
 		return a.network.DialContext, nil
 	}
-	return transport.Proxy(a.Proxy)
+	dial, err := transport.Proxy(a.Proxy)
+	return sparing(dial), err
 }

@@ -96,7 +96,21 @@ func (n *Node) launch() error {
 		return err
 	}
 	n.share(n.service)
+	if err := n.joinNotary(); err != nil {
+		return err
+	}
 	return n.service.Release()
+}
+
+// joinNotary lets a voter reach its region's notary without the lab, whose relay would nearly double each call.
+func (n *Node) joinNotary() error {
+	c := n.cluster
+	if !n.votes() || n.Region == "" || len(c.Notaries) == 0 || c.Scenario.DisturbsNotaries() {
+		return nil
+	}
+	notary := c.Notaries[n.Region.Index()]
+	n.service.Env = append(n.service.Env, "TALLY_LAB_BESIDE="+notary.Address)
+	return n.Host.Wire(notary.Host)
 }
 
 func (n *Node) writeSettings() error {

@@ -93,6 +93,8 @@ func (p *player) land(ctx context.Context, b *blow) {
 		p.check(b.play, b.node.Lie(1, p.random(b.number, b.node.Name).Uint64()))
 		p.lasts(b.play, began)
 		p.check(b.play, b.node.Lie(-1, 0))
+	case b.Do == scenario.Withhold:
+		p.withholdFrom(b, began)
 	case b.Do == scenario.SlowDisk:
 		p.check(b.play, b.node.SlowDisk(b.Delay.D()))
 		p.lasts(b.play, began)

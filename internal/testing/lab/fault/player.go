@@ -126,6 +126,9 @@ func (p *player) prepare(e *play) func(context.Context) {
 	case scenario.Replace:
 		act = p.replace
 	case scenario.Withhold:
+		if e.Target.Kind != scenario.NoTarget {
+			return p.prepareOnNodes(e)
+		}
 		act = p.withhold
 	default:
 		return p.prepareOnNodes(e)

@@ -39,6 +39,7 @@ type Host struct {
 	// These are set only with real packets.
 	namespace        *packet.Host
 	uplink, downlink *packet.Cap
+	heldUntil        time.Time // guarded by the packets' lock
 	// device is set only on a direct network, to the interface that the host has to itself.
 	device string
 }

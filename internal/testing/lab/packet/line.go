@@ -10,6 +10,8 @@ import (
 type Link struct {
 	// Delay is one way. Up to Jitter is added at random, but no packet passes another.
 	Delay, Jitter time.Duration
+	// NotBefore is the earliest that a packet arrives.
+	NotBefore time.Time
 	// Loss is the share of packets that are dropped, from 0 to 1.
 	Loss float64
 	// Burst, if over 1, is the mean number of packets lost in a row. Loss stays the overall share.

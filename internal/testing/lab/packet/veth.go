@@ -2,6 +2,9 @@ package packet
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +45,7 @@ func (h *Host) plugIn() (err error) {
 
 // configure gives the current namespace its veth to the hub, its address and its route.
 func (h *Host) configure() error {
-	if err := h.addVeth(); err != nil {
+	if err := h.addVeth(hostIndex, h.hubIndex, h.network.hub); err != nil {
 		return fmt.Errorf("add a veth: %w", err)
 	}
 	for _, index := range []int{loopbackIndex, hostIndex} {
@@ -54,30 +57,52 @@ func (h *Host) configure() error {
 	if err := request(unix.RTM_NEWADDR, create, encode(address), attribute(unix.IFA_LOCAL, h.address.AsSlice())); err != nil {
 		return fmt.Errorf("add an address: %w", err)
 	}
-	if err := addRoute(h.network.config.Congestion); err != nil {
+	if err := addRoute(subnet, hostIndex, h.network.config.Congestion); err != nil {
 		return fmt.Errorf("add a route with the congestion control %q: %w", h.network.config.Congestion, err)
 	}
 	return nil
 }
 
-func addRoute(congestion string) error {
+// Wire joins two hosts by a veth of their own, which no worker serves. Each end is numbered after the host at the other.
+func (h *Host) Wire(other *Host) error {
+	if err := h.Do(func() error { return h.addVeth(other.hubIndex, h.hubIndex, other.namespace) }); err != nil {
+		return fmt.Errorf("add a veth from %s to %s: %w", h.address, other.address, err)
+	}
+	for _, ends := range [][2]*Host{{h, other}, {other, h}} {
+		near, far := ends[0], ends[1]
+		err := near.Do(func() error {
+			if err := bringUp(far.hubIndex); err != nil {
+				return err
+			}
+			return addRoute(netip.PrefixFrom(far.address, far.address.BitLen()), far.hubIndex, h.network.config.Congestion)
+		})
+		if err != nil {
+			return fmt.Errorf("add a route from %s to %s: %w", near.address, far.address, err)
+		}
+	}
+	return nil
+}
+
+func addRoute(to netip.Prefix, index int, congestion string) error {
 	var metrics []byte
 	if congestion != "" {
 		metrics = attribute(unix.RTA_METRICS, attribute(unix.RTAX_CC_ALGO, text(congestion)), attribute(unix.RTAX_LOCK, number(1<<unix.RTAX_CC_ALGO)))
 	}
 	route := unix.RtMsg{
-		Family: unix.AF_INET, Dst_len: uint8(subnet.Bits()), Table: unix.RT_TABLE_MAIN,
+		Family: unix.AF_INET, Dst_len: uint8(to.Bits()), Table: unix.RT_TABLE_MAIN,
 		Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_LINK, Type: unix.RTN_UNICAST,
 	}
-	return request(unix.RTM_NEWROUTE, create, encode(route), attribute(unix.RTA_DST, subnet.Addr().AsSlice()), attribute(unix.RTA_OIF, number(hostIndex)), metrics)
+	return request(unix.RTM_NEWROUTE, create, encode(route), attribute(unix.RTA_DST, to.Addr().AsSlice()), attribute(unix.RTA_OIF, number(index)), metrics)
 }
 
-func (h *Host) addVeth() error {
-	mtu := attribute(unix.IFLA_MTU, number(h.network.config.MTU))
-	peer := attribute(vethInfoPeer, encode(unix.IfInfomsg{Index: int32(h.hubIndex)}), mtu,
-		attribute(unix.IFLA_IFNAME, text(fmt.Sprint("host", h.hubIndex))), attribute(unix.IFLA_NET_NS_FD, number(int(h.network.hub.Fd()))))
-	return request(unix.RTM_NEWLINK, create, encode(unix.IfInfomsg{Index: hostIndex, Flags: unix.IFF_NOARP, Change: unix.IFF_NOARP}),
-		attribute(unix.IFLA_IFNAME, text("eth0")), attribute(unix.IFLA_ADDRESS, sharedMAC), mtu,
+// addVeth makes one end in the current namespace, and its peer in another.
+func (h *Host) addVeth(index, peerIndex int, peerNamespace *os.File) error {
+	end := func(index int) []byte {
+		return slices.Concat(encode(unix.IfInfomsg{Index: int32(index), Flags: unix.IFF_NOARP, Change: unix.IFF_NOARP}),
+			attribute(unix.IFLA_IFNAME, text(fmt.Sprint("eth", index))), attribute(unix.IFLA_ADDRESS, sharedMAC), attribute(unix.IFLA_MTU, number(h.network.config.MTU)))
+	}
+	peer := attribute(vethInfoPeer, end(peerIndex), attribute(unix.IFLA_NET_NS_FD, number(int(peerNamespace.Fd()))))
+	return request(unix.RTM_NEWLINK, create, end(index),
 		attribute(unix.IFLA_LINKINFO, attribute(unix.IFLA_INFO_KIND, text("veth")), attribute(unix.IFLA_INFO_DATA, peer)))
 }
 

@@ -70,6 +70,9 @@ func (r *Report) printEvents(text *strings.Builder) {
 		fmt.Fprintf(text, "%s\t%.1f\t%s\t%.1f\t%.1f\t%s\n", name, e.At/1000, e.Latency.cells(), e.LongestGap, e.Lasted, Figure(e.RecoveredAfter))
 	}
 	for _, e := range r.Events {
+		if e.Staleness != nil {
+			fmt.Fprintf(text, "The learners withheld at %.1f s were stale by %s ms at p50 and %s ms at p99.\n", e.At/1000, Figure(e.Staleness.P50), Figure(e.Staleness.P99))
+		}
 		if e.LandedAfter != nil {
 			fmt.Fprintf(text, "The swap at %.1f s landed after %.1f ms.\n", e.At/1000, *e.LandedAfter)
 		}

@@ -90,6 +90,8 @@ type Event struct {
 	HeldFrom       *uint64  `json:"held_from,omitempty"`
 	HeldTo         *uint64  `json:"held_to,omitempty"`
 	Index          *uint64  `json:"index,omitempty"`
+	// Staleness is that of the learners that a withhold hit, over the run after its warm-up.
+	Staleness *Spread `json:"staleness_ms,omitempty"`
 	// LandedAfter counts from the start of a replace until a client first held a certificate of the new membership.
 	LandedAfter *float64 `json:"landed_after_ms,omitempty"`
 }
@@ -161,6 +163,10 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	for _, event := range events {
 		measured := measure(event, driver.Timing, lags)
 		measured.LandedAfter = landedAfter(event, driver.Epochs)
+		if event.Do == scenario.Withhold && len(event.Learners) > 0 {
+			own, _ := lags.of(event.Learners).staleness(sc.Warmup.D(), events)
+			measured.Staleness = new(SpreadOf(own))
+		}
 		r.Events = append(r.Events, measured)
 	}
 	return r

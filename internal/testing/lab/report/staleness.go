@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
 )
 
 // A learner is current when it can show every entry that had a receipt this long ago. Under
@@ -75,6 +76,9 @@ func (l lags) counted(events []record.Event) iter.Seq[lag] {
 	type span struct{ from, to time.Duration }
 	held := map[string][]span{}
 	for _, event := range events {
+		if event.Do == scenario.Withhold {
+			continue // A learner is to keep up on a busy host.
+		}
 		for _, learner := range event.Learners {
 			held[learner] = append(held[learner], span{event.At, l.current(learner, max(event.At, event.Ended))})
 		}
@@ -104,6 +108,15 @@ func (l lags) staleness(warmup time.Duration, events []record.Event) (whole reco
 		}
 	}
 	return whole, seconds
+}
+
+// of keeps some learners' entries.
+func (l lags) of(learners []string) lags {
+	some := lags{}
+	for _, learner := range learners {
+		some[learner] = l[learner]
+	}
+	return some
 }
 
 func (entry lag) addTo(h *record.Histogram) {

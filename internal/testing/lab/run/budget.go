@@ -87,9 +87,7 @@ func (m *machine) limitThreads() (restore func()) {
 	if os.Getenv("GOMAXPROCS") != "" {
 		return func() {}
 	}
-	var peak float64
-	m.sc.EachStep(func(perSecond float64, _ time.Duration) { peak = max(peak, perSecond) })
-	needed := 10 + int((peak+m.sc.Reads.PerSecond)/16_000) + m.sc.Load.Clients/500 + len(cluster.Local(m.cluster.Learners))/50
+	needed := 10 + int((m.sc.PeakRate()+m.sc.Reads.PerSecond)/16_000) + m.sc.Load.Clients/500 + len(cluster.Local(m.cluster.Learners))/50
 	needed += m.sc.Load.Burst.Size / 1000
 	runtime.SetDefaultGOMAXPROCS() // it may not have noticed yet that processors were set apart
 	runtime.GOMAXPROCS(min(needed, runtime.GOMAXPROCS(0)) + m.cluster.Network.Threads())

@@ -40,7 +40,7 @@ func (s *Scenario) fillDefaults() {
 
 func (s *Scenario) check() error {
 	switch {
-	case s.Duration == 0 || max(s.Duration, s.Patience).D() > maxDuration:
+	case s.Duration <= 0 || s.Warmup < 0 || max(s.Duration, s.Patience).D() > maxDuration:
 		return fmt.Errorf("duration must be above zero, and neither it nor patience above %s", maxDuration)
 	case s.Warmup >= s.Duration:
 		return fmt.Errorf("warmup %s is part of the duration %s, so it must be shorter", s.Warmup, s.Duration)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -55,7 +56,7 @@ type Event struct {
 	Behind  uint64   `json:"behind,omitempty"`
 	// WhileHeld fails the run unless a swap is logged among the entries that a hold keeps from the learners.
 	WhileHeld bool `json:"while_held,omitempty"`
-	// Percent of each processor's time is withheld, in turns whose shortest and longest are given.
+	// Percent of the target's time, or else of each processor's, is withheld, in turns whose shortest and longest are given.
 	Percent float64    `json:"percent,omitempty"`
 	Turns   []Duration `json:"turns,omitempty"`
 	// Every repeats the event, picking its target anew each time, while the time is before Until
@@ -70,7 +71,7 @@ func (e Event) Subject() string {
 		return string(e.Between[0] + "-" + e.Between[1])
 	}
 	if e.Do == Withhold {
-		return fmt.Sprint(e.Percent, "%")
+		return strings.TrimSuffix(fmt.Sprint(e.Percent, "% of ", e.Target), " of ")
 	}
 	return e.Target.String()
 }
@@ -121,10 +122,10 @@ var actionFields = map[Action]struct{ must, may []string }{
 	Replace:  {[]string{"target"}, []string{"for", "while_held"}},
 	Hold:     {[]string{"target", "behind"}, []string{"for"}},
 	Lie:      {[]string{"target"}, []string{"for"}},
-	Withhold: {[]string{"percent", "turns"}, []string{"for"}},
+	Withhold: {[]string{"percent"}, []string{"for", "target", "turns"}},
 }
 
-var notaryActions = []Action{Kill, Pause, PowerCut, Isolate, Slow, SlowDisk, Wipe}
+var notaryActions = []Action{Kill, Pause, PowerCut, Isolate, Slow, SlowDisk, Wipe, Withhold}
 
 func (e Event) checkFields() error {
 	fields, known := actionFields[e.Do]
@@ -171,9 +172,9 @@ func (e Event) check(s *Scenario) error {
 		return fmt.Errorf("the target is %s, but the scenario has no notaries", e.Target)
 	case e.Target.OnNotaries() && !slices.Contains(notaryActions, e.Do):
 		return fmt.Errorf("%s does not act on notaries: use one of %v", e.Do, notaryActions)
-	case e.Percent < 0 || e.Percent > 50:
-		return errors.New(`"percent" must be above 0, and at most 50`)
-	case e.Do == Withhold && (len(e.Turns) != 2 || e.Turns[0] <= 0 || e.Turns[1] < e.Turns[0] || e.Turns[1].D() > time.Second):
+	case e.Percent < 0 || e.Percent > 90 || e.Percent > 50 && e.Target.Kind == NoTarget:
+		return errors.New(`"percent" must be above 0, and at most 50, or 90 with a "target"`)
+	case len(e.Turns) > 0 && (len(e.Turns) != 2 || e.Turns[0] <= 0 || e.Turns[1] < e.Turns[0] || e.Turns[1].D() > time.Second):
 		return errors.New(`"turns" needs the shortest and the longest, up to a second, such as ["5ms", "30ms"]`)
 	case e.Do == Replace && e.Target.OnLearners():
 		return fmt.Errorf("replace acts on voters, not on %s", e.Target)
@@ -184,4 +185,12 @@ func (e Event) check(s *Scenario) error {
 // NeedsLabBuild reports whether the scenario reaches inside a node, which a released binary does not allow.
 func (s *Scenario) NeedsLabBuild() bool {
 	return s.VoterDiskMiB > 0 || slices.ContainsFunc(s.Events, func(e Event) bool { return e.Do == PowerCut || e.Do == SlowDisk || e.Do == Lie })
+}
+
+// DisturbsNotaries reports whether a fault may befall a notary, other than its disk, or its link to its voter.
+func (s *Scenario) DisturbsNotaries() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool {
+		onVoter := slices.Contains([]TargetKind{Seat, Fastest, Follower, Voters}, e.Target.Kind)
+		return e.Target.OnNotaries() && e.Do != SlowDisk || onVoter && (e.Do == Isolate || e.Do == Slow)
+	})
 }

@@ -101,6 +101,14 @@ func (s *Scenario) EachStep(visit func(perSecond float64, length time.Duration))
 	}
 }
 
+// PeakRate is the highest step of the load.
+func (s *Scenario) PeakRate() (perSecond float64) {
+	for _, step := range s.Load.Rate {
+		perSecond = max(perSecond, step.PerSecond)
+	}
+	return perSecond
+}
+
 // BytesOffered is about the size of all the load's commands, counting no rate above highestRate.
 func (s *Scenario) BytesOffered(highestRate float64) float64 {
 	var commands, size, weights float64
