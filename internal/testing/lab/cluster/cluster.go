@@ -60,6 +60,8 @@ type Cluster struct {
 	Config
 	Genesis verify.Genesis
 	Network *network.Network
+	// Device is the interface by which this machine reaches the others, if there are any.
+	Device string
 	// Nodes is Voters, then Learners, then Notaries. Voters holds the spares too.
 	Nodes, Voters, Learners, Notaries []*Node
 	// Branches are clients of the cluster, and so not among its Nodes.
@@ -90,6 +92,11 @@ func Start(cfg Config) (*Cluster, error) {
 	if err := c.Network.RunBeside(cfg.Processors.Regions, cfg.Processors.Learners); err != nil {
 		return c, err
 	}
+	if i := slices.IndexFunc(cfg.Layout.Members, func(m Member) bool { return m.Machine != cfg.Machine }); i >= 0 {
+		if c.Device, err = network.DeviceToward(cfg.Layout.Members[i].Address); err != nil {
+			return c, err
+		}
+	}
 	c.admin.Dial = c.Network.DialOperator
 	c.Genesis, c.operator = c.admin.Genesis, operator.New(c.admin.Transport(nil), c.admin.Genesis, nil, nil)
 	for _, region := range scenario.Regions {
@@ -113,7 +120,7 @@ func Start(cfg Config) (*Cluster, error) {
 	copy(c.seats.Holders[:], c.Voters)
 	for _, node := range Local(c.Nodes) {
 		if c.Direct {
-			if err := c.Network.GoDirect(node.Host); err != nil {
+			if err := c.Network.GoDirect(node.Host, c.Device); err != nil {
 				return c, err
 			}
 		}

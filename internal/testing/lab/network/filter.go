@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os/exec"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -17,10 +16,9 @@ import (
 // filter drops packets at a machine's own door, for a node that uses the real links with no proxy.
 // Its table belongs to one nft process, so the kernel removes it however the lab ends.
 type filter struct {
-	local  *Host
-	ips    map[*Host]string
-	device string // the interface that has the local node's address
-	nft    io.Writer
+	local *Host
+	ips   map[*Host]string
+	nft   io.Writer
 }
 
 const filterTable = `add table ip tally_lab { flags owner; }
@@ -32,7 +30,7 @@ list set ip tally_lab cut
 
 // GoDirect leaves the links of this machine's one node to the real network, and makes drops with nftables.
 // Every node must have a machine of its own, and each machine must do this. It needs root.
-func (n *Network) GoDirect(local *Host) error {
+func (n *Network) GoDirect(local *Host, device string) error {
 	f := &filter{local: local, ips: map[*Host]string{}}
 	for address, host := range n.byAddress {
 		resolved, err := net.ResolveTCPAddr("tcp4", address)
@@ -41,40 +39,11 @@ func (n *Network) GoDirect(local *Host) error {
 		}
 		f.ips[host] = resolved.IP.String()
 	}
-	var err error
-	if f.device, err = f.findDevice(); err != nil {
-		return err
-	}
 	if err := f.start(n.ctx); err != nil {
 		return fmt.Errorf("make a packet filter, which needs root and the program nft: %w", err)
 	}
-	n.filter, local.device = f, f.device
+	n.filter, local.device = f, device
 	return nil
-}
-
-// findDevice goes by the route to another node, since a machine's own name may stand for its loopback address.
-func (f *filter) findDevice() (string, error) {
-	var own net.IP
-	for host := range f.ips {
-		if host == f.local {
-			continue
-		}
-		route, err := net.Dial("udp4", host.Address) // this sends nothing
-		if err != nil {
-			return "", err
-		}
-		own = route.LocalAddr().(*net.UDPAddr).IP
-		_ = route.Close()
-		break
-	}
-	devices, err := net.Interfaces()
-	for _, device := range devices {
-		addresses, _ := device.Addrs()
-		if slices.ContainsFunc(addresses, func(a net.Addr) bool { return a.(*net.IPNet).IP.Equal(own) }) {
-			return device.Name, nil
-		}
-	}
-	return "", errors.Join(err, fmt.Errorf("no interface has the address %s", own))
 }
 
 func (f *filter) start(ctx context.Context) (err error) {

@@ -27,8 +27,10 @@ func (r *Report) Print(w io.Writer) error {
 	r.printSpreads(&text)
 	r.printStages(&text)
 	r.printEvents(&text)
+	r.printLag(&text)
 	r.printLaggards(&text)
 	r.printResources(&text)
+	r.printHosts(&text)
 	r.printVerdict(&text)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, text.String()); err != nil {
@@ -107,6 +109,7 @@ func (r *Report) printVerdict(text *strings.Builder) {
 		// A detail may quote a node's error; %q keeps its control characters off the terminal.
 		fmt.Fprintf(text, "VIOLATION %s: %q\n", v.Promise, v.Detail)
 	}
+	r.printSummary(text)
 	if r.OK {
 		text.WriteString("ok: every check held\n")
 	} else {

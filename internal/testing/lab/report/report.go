@@ -39,6 +39,10 @@ type Report struct {
 	Voters   map[string]Resources `json:"voters"`
 	Notaries map[string]Resources `json:"notaries,omitempty"`
 	Learners LearnerResources     `json:"learners"`
+	Cores    Cores                `json:"cores"`
+	Hosts    []Host               `json:"hosts,omitempty"`
+	// ByWithheld groups the learners that have machines of their own by what their hosts withheld.
+	ByWithheld []Band `json:"learners_by_withheld,omitempty"`
 	// Laggards are all the learners that never showed some entry, and the few others that lagged most. The worst is first.
 	Laggards []Laggard `json:"laggards,omitempty"`
 	// Stages says for each voter where its commands spent their time after the warm-up.
@@ -72,6 +76,8 @@ type Second struct {
 	Latency   Spread `json:"latency_ms"`
 	// Staleness is left out if no learner's staleness was measured in this second.
 	Staleness *Spread `json:"staleness_ms,omitempty"`
+	// Lag is staleness with no allowance for the faults that hit the learners.
+	Lag *Spread `json:"lag_ms,omitempty"`
 }
 
 // Event is what one of the scenario's events cost.
@@ -87,9 +93,11 @@ type Event struct {
 	LongestGap float64  `json:"longest_gap_ms"`
 	// RecoveredAfter counts from the end of the fault; it is null if there was no recovery.
 	RecoveredAfter *float64 `json:"recovered_after_ms"`
-	HeldFrom       *uint64  `json:"held_from,omitempty"`
-	HeldTo         *uint64  `json:"held_to,omitempty"`
-	Index          *uint64  `json:"index,omitempty"`
+	// CurrentAfter is the same for each of the learners that the event hit.
+	CurrentAfter *Spread `json:"current_after_ms,omitempty"`
+	HeldFrom     *uint64 `json:"held_from,omitempty"`
+	HeldTo       *uint64 `json:"held_to,omitempty"`
+	Index        *uint64 `json:"index,omitempty"`
 	// Staleness is that of the learners that a withhold hit, over the run after its warm-up.
 	Staleness *Spread `json:"staleness_ms,omitempty"`
 	// LandedAfter counts from the start of a replace until a client first held a certificate of the new membership.
@@ -127,6 +135,9 @@ type Usage struct {
 	Learners     []Resources
 	Stages       map[string][]Stage
 	VoterSeconds map[string][]VoterSecond
+	Hosts        []Host
+	// LabSeconds is the processor time of the lab itself, on all machines.
+	LabSeconds float64
 }
 
 // Build judges the parts together and works out the figures.
@@ -155,7 +166,13 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	r.ReadLatency, r.OwnWriteLatency, r.ConfirmWait = SpreadOf(readLatency), SpreadOf(ownWrite), SpreadOf(confirmWait)
 	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
 	r.Staleness, r.Laggards = SpreadOf(staleness), lags.laggards(sc.Warmup.D())
+	r.Cores, r.Hosts = coresOf(usage, sc.Duration.D()), summariseHosts(usage.Hosts)
+	r.ByWithheld = lags.byWithheld(r.Hosts, sc.Warmup.D(), events)
+	_, unexcused := lags.staleness(0, nil)
 	for i := range r.Seconds {
+		if h := unexcused[i]; h != nil {
+			r.Seconds[i].Lag = new(SpreadOf(*h))
+		}
 		if h := bySecond[i]; h != nil {
 			r.Seconds[i].Staleness = new(SpreadOf(*h))
 		}
@@ -214,6 +231,9 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 		Do: event.Do, Target: event.Target, Seats: event.Seats, At: Millis(event.At), Delayed: Millis(event.Delayed), Lasted: Millis(ended - event.At),
 		Latency:  SpreadOf(timing.Between(from, from+eventWindow).Latency),
 		HeldFrom: event.HeldFrom, HeldTo: event.HeldTo, Index: event.Index,
+	}
+	if len(event.Learners) > 0 {
+		measured.CurrentAfter = new(lags.of(event.Learners).currentAfter(ended))
 	}
 	until := max(from+eventWindow, ended)
 	if recovered != nil {

@@ -3,10 +3,13 @@ package report
 import (
 	"encoding/json"
 	"maps"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tally/internal/testing/lab/probe"
 	"tally/internal/testing/lab/record"
 	"tally/internal/testing/lab/scenario"
 )
@@ -71,6 +74,8 @@ func TestFigures(t *testing.T) {
 		"longest gap":                       {&r.LongestGap, 80},
 		"latency after the release":         {r.Events[0].Latency.P50, 30},
 		"recovery from the release":         {r.Events[0].RecoveredAfter, 500},
+		"the learner's own recovery":        {r.Events[0].CurrentAfter.Max, 500},
+		"lag during the hold":               {r.Seconds[6].Lag.Max, 2500},
 		"latency after the kill":            {r.Events[1].Latency.Max, 10},
 		"recovery from the restart":         {r.Events[1].RecoveredAfter, 90},
 		"staleness outside the hold":        {r.Staleness.Max, 5},
@@ -129,7 +134,36 @@ func TestPrintEndsWithTheVerdictAndEscapesDetails(t *testing.T) {
 	if err := r.Print(&text); err != nil {
 		t.Fatal(err)
 	}
-	if !strings.HasSuffix(text.String(), "VIOLATION recovery: \"voter a said \\x1b[2J\"\nFAILED\n") {
+	before, summary, _ := strings.Cut(text.String(), "\nsummary of ")
+	if !strings.HasSuffix(before, "VIOLATION recovery: \"voter a said \\x1b[2J\"\n") || !strings.HasSuffix(summary, "\nFAILED\n") {
 		t.Error(text.String())
+	}
+}
+
+func TestTheSummaryIsShortWhateverTheRun(t *testing.T) {
+	r := heldRun(func([]record.Command) {})
+	long := new(123456.7)
+	slow := Spread{long, long, long, long}
+	r.Name, r.Latency, r.Staleness, r.OwnWriteLatency, r.SendLag = strings.Repeat("n", 1000), slow, slow, slow, slow
+	r.LatencyByRegion, r.Hosts = map[string]Spread{"a": slow, "b": slow, "c": slow}, make([]Host, 1000)
+	r.Events = slices.Repeat([]Event{{Do: scenario.PowerCut, At: *long, Latency: slow, LongestGap: *long, CurrentAfter: &slow}}, 100)
+	var text strings.Builder
+	if r.printSummary(&text); text.Len() > 800 {
+		t.Errorf("%d characters leave no room for the verdict:%s", text.Len(), &text)
+	}
+}
+
+func TestLearnersAreGroupedByWhatTheirHostsWithheld(t *testing.T) {
+	host := func(name string, withheld float64) Host {
+		return Host{Nodes: []string{name}, OnlyLearners: true, Seconds: []probe.Counters{{Withheld: withheld, Idle: 2 - withheld}, {Idle: 2}}}
+	}
+	usage := Usage{Hosts: []Host{host("calm", 0.1), host("weak", 1.6), host("lost", 2)}, Learners: []Resources{{CPUSeconds: 1}, {CPUSeconds: 2}}}
+	l := lags{"calm": {{ms, 6 * ms}}, "weak": {{ms, never}}}
+	bands := l.byWithheld(summariseHosts(usage.Hosts), 0, nil)
+	if len(bands) != 2 || *bands[0].Staleness.Max != 5 || bands[0].NeverLevel != 0 || bands[1].From != 30 || bands[1].Learners != 1 || bands[1].NeverLevel != 1 {
+		t.Errorf("the bands are %+v", bands)
+	}
+	if c := coresOf(usage, 2*time.Second); c.EachLearner != 0.75 || math.Round(c.WithheldPercent) != 31 || math.Abs(c.Withheld-1.85) > 0.02 {
+		t.Errorf("the cores are %+v", c)
 	}
 }

@@ -56,6 +56,15 @@ func (l lags) current(learner string, since time.Duration) time.Duration {
 	return since
 }
 
+// currentAfter gives how long the learners took from a moment until they were current.
+func (l lags) currentAfter(since time.Duration) Spread {
+	var times record.Histogram
+	for learner := range l {
+		lag{since, l.current(learner, since)}.addTo(&times)
+	}
+	return SpreadOf(times)
+}
+
 // allCurrent gives the time at which the last of the learners was current, or nil if one never was.
 func (l lags) allCurrent(learners []string, since time.Duration) *time.Duration {
 	last := since
@@ -114,7 +123,9 @@ func (l lags) staleness(warmup time.Duration, events []record.Event) (whole reco
 func (l lags) of(learners []string) lags {
 	some := lags{}
 	for _, learner := range learners {
-		some[learner] = l[learner]
+		if entries, watched := l[learner]; watched {
+			some[learner] = entries
+		}
 	}
 	return some
 }

@@ -13,6 +13,7 @@ import (
 	"tally/internal/base/wait"
 	"tally/internal/testing/lab/cluster"
 	"tally/internal/testing/lab/network"
+	"tally/internal/testing/lab/probe"
 	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/report"
 	"tally/internal/testing/lab/scenario"
@@ -27,6 +28,8 @@ type Measurements struct {
 	Sent     map[string]int64 `json:"sent"`
 	Lab      report.Resources `json:"lab"`
 	Lateness network.Lateness `json:"lateness"`
+	// Counters has each second of the machine, on the processors that the lab may use.
+	Counters []probe.Counters `json:"counters"`
 	// Stages and VoterSeconds are by voter.
 	Stages       map[string][]report.Stage       `json:"stages,omitempty"`
 	VoterSeconds map[string][]report.VoterSecond `json:"voter_seconds,omitempty"`
@@ -72,6 +75,8 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 	var asking sync.WaitGroup
 	asking.Go(func() { result.Stages, result.VoterSeconds = m.measureStages(ctx, start) })
 	duration := m.sc.Duration.D()
+	cpus, _ := process.Allowed(1) // Without them the counters show no time.
+	asking.Go(func() { result.Counters = probe.Count(ctx, start, duration, cpus, m.cluster.Device) })
 	for at := time.Duration(0); at < duration; {
 		at = min(at+max(duration/footprintSamples, time.Second), duration)
 		wait.Sleep(ctx, time.Until(start.Add(at)))

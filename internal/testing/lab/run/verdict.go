@@ -123,6 +123,8 @@ func (r *Report) gatherUsage(records []*Record) report.Usage {
 		Stages: map[string][]report.Stage{}, VoterSeconds: map[string][]report.VoterSecond{},
 	}
 	for _, own := range records {
+		usage.Hosts = append(usage.Hosts, own.host())
+		usage.LabSeconds += own.Lab.CPUSeconds
 		maps.Copy(usage.Stages, own.Stages)
 		maps.Copy(usage.VoterSeconds, own.VoterSeconds)
 		for name, use := range own.Nodes {
@@ -139,6 +141,13 @@ func (r *Report) gatherUsage(records []*Record) report.Usage {
 		}
 	}
 	return usage
+}
+
+func (r *Record) host() report.Host {
+	h := report.Host{Place: r.Machine, Nodes: slices.Sorted(maps.Keys(r.Nodes)), Seconds: r.Counters}
+	h.HasClients = r.Part.Driver != nil
+	h.OnlyLearners = !h.HasClients && len(h.Nodes) > 0 && !slices.ContainsFunc(h.Nodes, func(name string) bool { return !cluster.IsLearnerName(name) })
+	return h
 }
 
 func worstOf(worst, other []Footprint) []Footprint {
