@@ -56,6 +56,10 @@ const CertificateSize = 1 + TailSize + 2*(1+4+ed25519.SignatureSize)
 
 // check is the quorum rule.
 func (c Certificate) check(cluster ClusterID, m Membership) error {
+	return c.checkBy(ed25519.Verify, cluster, m)
+}
+
+func (c Certificate) checkBy(valid func(key ed25519.PublicKey, message, sig []byte) bool, cluster ClusterID, m Membership) error {
 	switch {
 	case c.Cluster != cluster:
 		return fmt.Errorf("%w: the certificate is of cluster %v, not %v", ErrCluster, c.Cluster, cluster)
@@ -70,7 +74,7 @@ func (c Certificate) check(cluster ClusterID, m Membership) error {
 			return fmt.Errorf("%w: there is no seat %d", ErrSignature, int(s.Seat)+1)
 		}
 		seat := m.Seats[s.Seat]
-		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !ed25519.Verify(seat.Key[:], text, s.Bytes[:]) {
+		if s.KeyID != KeyID(int(s.Seat), seat.Key) || !valid(seat.Key[:], text, s.Bytes[:]) {
 			return fmt.Errorf("%w: the signature at size %d is not that of seat %q, generation %d", ErrSignature, c.Size, seat.Name, seat.Generation)
 		}
 	}

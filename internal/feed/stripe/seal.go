@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/bits"
 
+	"tally/internal/base/signature"
 	"tally/internal/base/wire"
 	"tally/verify"
 )
@@ -100,7 +101,7 @@ func (s *Seal) Check(history *verify.History) error {
 		eras := history.Eras()
 		membership, cluster, retired = eras[s.Epoch].Membership, eras[s.Epoch].Cluster, s.End > eras[s.Epoch+1].Start
 	}
-	if key := membership.Seats[s.Seat].Key; !ed25519.Verify(key[:], s.Text(cluster), s.Signature[:]) {
+	if key := membership.Seats[s.Seat].Key; !signature.Verify(key[:], s.Text(cluster), s.Signature[:]) {
 		return fmt.Errorf("%w: the signature is not that of seat %q", ErrForged, membership.Seats[s.Seat].Name)
 	}
 	if retired {
