@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,51 +17,58 @@ import (
 )
 
 func prepareCommand() *cobra.Command {
-	var hostsFile, site string
+	var (
+		plan            run.Plan
+		hostsFile, site string
+		hosts           []string
+	)
 	cmd := &cobra.Command{
-		Use:   "prepare SCENARIO.json --hosts FILE --site FOLDER",
-		Short: "Across machines, step 1: make the genesis and credentials, to be copied to every machine",
-		Long: `Make the genesis and credentials of a run across machines. Copy the folder to every machine.
+		Use:   "prepare SCENARIO.json --site FOLDER (--hosts FILE | --host LINE...)",
+		Short: "Across machines, step 1: make the site, a folder to be copied to every machine",
+		Long: `Make the genesis, credentials and plan of one run across machines. Copy the folder to every machine.
 
-The hosts file has a line "HOST[:PORT] ROLE..." for each machine. The roles are voter, spare,
-learner and clients. Nodes are dealt out in turn to the hosts that take their role.`,
-		Example: "  tally-lab prepare scenarios/kestrel.json --hosts hosts.txt --site site",
-		Args:    cobra.ExactArgs(1),
-		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario, _ []string) error {
-			layout, err := readLayout(sc, hostsFile)
-			if err != nil {
+The hosts are lines "HOST[:PORT] ROLE...", where h{0..2} stands for h0, h1 and h2. The roles are voter,
+spare, notary, learner and clients. Nodes are dealt out in turn to the hosts that take their role.`,
+		Example: `  tally-lab prepare scenarios/kestrel.json --site site --direct --learners 40 --host 'h{0..2} voter' \
+    --host 'h3 spare' --host 'h{4..6} notary' --host 'h{7..9} clients' --host 'h{10..49} learner'`,
+		Args: cobra.ExactArgs(1),
+		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario) (err error) {
+			if plan.Scenario = sc; plan.Direct {
+				sc.Network = scenario.Network{}
+			}
+			if plan.Layout, err = readLayout(sc, hostsFile, hosts); err != nil {
+				return fmt.Errorf("%s: %w", cmp.Or(hostsFile, "--host"), err)
+			}
+			if err := plan.Prepare(site); err != nil {
 				return err
 			}
-			if err := cluster.Prepare(site, layout); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Prepared %s for %d nodes on %d machines.\n", site, len(layout.Members), layout.Machines)
+			fmt.Fprintf(cmd.OutOrStdout(), "Prepared %s for %d nodes on %d machines.\n", site, len(plan.Layout.Members), plan.Layout.Machines)
 			return nil
 		}),
 	}
-	siteFlags(cmd, &hostsFile, &site)
+	flags := cmd.Flags()
+	flags.StringVar(&hostsFile, "hosts", "", "the `file` that lists the machines and their roles")
+	flags.StringArrayVar(&hosts, "host", nil, "one `line` of that list, in place of the file")
+	flags.BoolVar(&plan.Direct, "direct", false, "use the real links, with no proxy and without the scenario's network; each node needs a machine")
+	cmd.MarkFlagsOneRequired("hosts", "host")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "host")
+	siteFlag(cmd, &site)
+	overrideFlags(cmd)
 	return cmd
 }
 
 func playCommand() *cobra.Command {
 	var (
-		options          run.Options
-		part             run.Part
-		hostsFile, start string
+		options run.Options
+		part    run.Part
+		start   string
 	)
 	cmd := &cobra.Command{
-		Use:   "play SCENARIO.json --hosts FILE --site FOLDER --place N --start TIME --record FILE",
-		Short: "Across machines, step 2: play this machine's part, faults included",
-		Example: `  tally-lab play scenarios/kestrel.json --hosts hosts.txt --site site \
-    --place 7 --start 2027-01-04T12:00:00Z --record 7.record`,
-		Args: cobra.ExactArgs(1),
-		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario, _ []string) (err error) {
-			if part.Layout, err = readLayout(sc, hostsFile); err != nil {
-				return err
-			}
-			if part.Machine < 0 || part.Machine >= part.Layout.Machines {
-				return fmt.Errorf("--place must be from 0 to %d, a host's place in %s", part.Layout.Machines-1, hostsFile)
-			}
+		Use:     "play --site FOLDER --place N --start TIME --record FILE",
+		Short:   "Across machines, step 2: play this machine's part, faults included",
+		Example: "  tally-lab play --site site --place 7 --start 2027-01-04T12:00:00Z --record 7.record",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if part.Start, err = parseStart(start); err != nil {
 				return err
 			}
@@ -66,52 +76,51 @@ func playCommand() *cobra.Command {
 				return err
 			}
 			options.Progress = cmd.ErrOrStderr()
-			return run.Play(cmd.Context(), sc, part, options)
-		}),
+			return run.Play(cmd.Context(), part, options)
+		},
 	}
-	siteFlags(cmd, &hostsFile, &part.Site)
+	siteFlag(cmd, &part.Site)
 	flags := cmd.Flags()
 	flags.IntVar(&part.Machine, "place", 0, "this machine's place among the hosts, from 0")
 	flags.StringVar(&start, "start", "", "when the load begins, in RFC 3339 or Unix seconds; allow for start-up and funding")
 	flags.StringVar(&part.RecordFile, "record", "", "write this machine's record to this `file`")
-	flags.DurationVar(&part.Linger, "linger", 90*time.Second, "how long after the load the nodes stay up for other machines' checks")
-	flags.BoolVar(&options.Direct, "direct", false, "use the real links with no proxy; it needs root, nft and a machine for each node")
+	flags.DurationVar(&part.Linger, "linger", 2*time.Minute, "how long after the load the nodes stay up: half for catching up, and half for the checks")
 	require(cmd, "place", "start", "record")
 	optionFlags(cmd, &options)
 	return cmd
 }
 
 func judgeCommand() *cobra.Command {
-	var reportFile string
+	var site, reportFile string
 	cmd := &cobra.Command{
-		Use:     "judge SCENARIO.json RECORD...",
-		Short:   "Across machines, step 3: judge the records of all machines, and write the report",
-		Example: "  tally-lab judge scenarios/kestrel.json *.record --report report.json",
-		Args:    cobra.MinimumNArgs(2),
-		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario, paths []string) error {
-			var records []*run.Record
-			for _, path := range paths {
-				record, err := run.LoadRecord(path)
-				if err != nil {
-					return err
-				}
-				records = append(records, record)
+		Use:     "judge --site FOLDER RECORDS...",
+		Short:   "Across machines, step 3: judge the records, given as files or as folders with *.record under them",
+		Example: "  tally-lab judge --site site records --report report.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			records, err := run.FindRecords(paths, func(err error) { fmt.Fprintln(cmd.ErrOrStderr(), "tally-lab:", err) })
+			if err != nil {
+				return err
 			}
-			report, err := run.Judge(sc, records)
+			plan, err := run.LoadPlan(site)
+			if err != nil {
+				return err
+			}
+			report, err := run.Judge(plan.Scenario, plan.Layout, records)
 			if err != nil {
 				return err
 			}
 			return publish(cmd, report, reportFile)
-		}),
+		},
 	}
+	siteFlag(cmd, &site)
 	reportFlag(cmd, &reportFile)
 	return cmd
 }
 
-func siteFlags(cmd *cobra.Command, hostsFile, site *string) {
-	cmd.Flags().StringVar(hostsFile, "hosts", "", "the `file` that lists the machines and their roles")
-	cmd.Flags().StringVar(site, "site", "", "the `folder` of the genesis and credentials")
-	require(cmd, "hosts", "site")
+func siteFlag(cmd *cobra.Command, site *string) {
+	cmd.Flags().StringVar(site, "site", "", "the `folder` of the run's genesis, credentials and plan")
+	require(cmd, "site")
 }
 
 func require(cmd *cobra.Command, flags ...string) {
@@ -120,21 +129,18 @@ func require(cmd *cobra.Command, flags ...string) {
 	}
 }
 
-func readLayout(sc *scenario.Scenario, hostsFile string) (cluster.Layout, error) {
-	var layout cluster.Layout
-	file, err := os.Open(hostsFile)
+func readLayout(sc *scenario.Scenario, hostsFile string, lines []string) (layout cluster.Layout, err error) {
+	text := []byte(strings.Join(lines, "\n"))
+	if hostsFile != "" {
+		if text, err = os.ReadFile(hostsFile); err != nil {
+			return layout, err
+		}
+	}
+	hosts, err := cluster.ParseHosts(bytes.NewReader(text))
 	if err != nil {
 		return layout, err
 	}
-	defer file.Close()
-	hosts, err := cluster.ParseHosts(file)
-	if err == nil {
-		layout, err = cluster.OnHosts(sc, hosts)
-	}
-	if err != nil {
-		return layout, fmt.Errorf("%s: %w", hostsFile, err)
-	}
-	return layout, nil
+	return cluster.OnHosts(sc, hosts)
 }
 
 func parseStart(text string) (time.Time, error) {

@@ -1,5 +1,5 @@
 // Command tally-lab runs a scenario on real Tally processes and judges it against Tally's promises.
-// It exits 0 if they all held, 1 if one was broken, and 2 if the run could not be carried out.
+// It exits 0 if they all held, 1 if one was broken, 2 if the run could not be carried out, and 3 if part of it was not judged.
 package main
 
 import (
@@ -14,7 +14,10 @@ import (
 	"github.com/spf13/cobra"
 )
 
-var errBroken = errors.New("a promise was broken")
+var (
+	errBroken   = errors.New("a promise was broken")
+	errUnjudged = errors.New("part of the run was not judged")
+)
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -31,7 +34,8 @@ func execute(ctx context.Context, args []string, stdout, stderr io.Writer) (stat
 		Long: `Run a scenario on real Tally processes, and judge it against Tally's promises.
 
 The exit status is 0 if every promise but latency held and the cluster recovered,
-1 if one was broken, and 2 if the run could not be carried out.`,
+1 if one was broken, 2 if the run could not be carried out, and 3 if none
+was found broken but a machine was lost or ran out of time.`,
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(runCommand(), checkCommand(), prepareCommand(), playCommand(), judgeCommand(), calibrateCommand())
@@ -43,6 +47,8 @@ The exit status is 0 if every promise but latency held and the cluster recovered
 		return 0
 	case errors.Is(err, errBroken):
 		return 1
+	case errors.Is(err, errUnjudged):
+		return 3
 	default:
 		fmt.Fprintln(stderr, "tally-lab:", err)
 		return 2

@@ -156,36 +156,42 @@ func TestRunAcrossMachines(t *testing.T) {
 		{"at": "0.5s", "do": "hold", "target": "learners:100%", "behind": 200},
 		{"at": "1s", "do": "replace", "target": "voter:b"},
 		{"at": "3s", "do": "kill", "target": "voter:fastest", "for": "500ms"}`)
-	records := playAcrossMachines(t, file, "")
+	site, records := playAcrossMachines(t, file, "")
 	if t.Failed() {
 		return
 	}
 
-	report := reportOf(t, 0, append([]string{"judge", file}, records...)...)
+	report := reportOf(t, 0, "judge", "--site", site, filepath.Dir(records[0]))
 	if kill := report.Events[2]; report.Saved != report.Submitted || len(kill.Seats) != 1 || kill.RecoveredAfter == nil {
 		t.Errorf("saved %d of %d; the kill was %+v", report.Saved, report.Submitted, kill)
 	}
 	if size := logtest.Must(os.Stat(records[5])).Size(); size > 50_000 {
 		t.Errorf("a learner's record has %d bytes", size)
 	}
-	lab(t, 1, append([]string{"judge", file}, records[1:]...)...)
-	lab(t, 2, append([]string{"judge", lightScenario(t, "")}, records...)...)
+	logtest.Must(0, os.Truncate(records[0], 10))
+	if said := lab(t, 3, "judge", "--site", site, filepath.Dir(records[0])); !strings.Contains(said, "no record from the machine in place 0 (a)") {
+		t.Error(said)
+	}
+	other := filepath.Join(t.TempDir(), "site")
+	lab(t, 0, "prepare", lightScenario(t, ""), "--site", other, "--host", "127.0.0.1 voter notary learner clients")
+	lab(t, 2, append([]string{"judge", "--site", other}, records[1:]...)...)
 }
 
 func TestALearnersMachineThatNeverStartsCostsOnlyItsRecord(t *testing.T) {
 	t.Parallel()
 	file := lightScenario(t, "")
-	records := playAcrossMachines(t, file, "learner-1")
+	site, records := playAcrossMachines(t, file, "learner-2")
 	if t.Failed() {
 		return
 	}
-	if report := reportOf(t, 1, append([]string{"judge", file}, records...)...); report.Saved == 0 || report.Failures["catch_up"] != 1 {
-		t.Errorf("saved %d, with the violations %v", report.Saved, report.Violations)
+	report := reportOf(t, 3, append([]string{"judge", "--site", site}, records...)...)
+	if report.Saved == 0 || len(report.Unjudged) != 2 || !strings.Contains(report.Unjudged[0].Detail, "learner-2") || report.Unjudged[1].Promise != record.CatchUp {
+		t.Errorf("saved %d, and did not judge %v", report.Saved, report.Unjudged)
 	}
 }
 
 // playAcrossMachines gives each node a machine, and plays all but that of the absent one.
-func playAcrossMachines(t *testing.T, file, absent string) (records []string) {
+func playAcrossMachines(t *testing.T, file, absent string) (site string, records []string) {
 	free, claim, err := cluster.OnOneMachine(t.Context(), logtest.Must(scenario.Load(file)))
 	logtest.Must(0, err)
 	defer claim.Close()
@@ -199,15 +205,15 @@ func playAcrossMachines(t *testing.T, file, absent string) (records []string) {
 	}
 	lines = append(lines, "127.0.0.1 clients", "127.0.0.1 clients")
 	dir := t.TempDir()
-	shared := []string{file, "--hosts", write(t, "hosts", strings.Join(append(lines, idle...), "\n")), "--site", filepath.Join(dir, "site")}
-	lab(t, 0, append([]string{"prepare"}, shared...)...)
+	site = filepath.Join(dir, "site")
+	lab(t, 0, "prepare", file, "--hosts", write(t, "hosts", strings.Join(append(lines, idle...), "\n")), "--site", site)
 
-	shared = append(shared, "--tally", build(t), "--dir", dir)
+	shared := []string{"--site", site, "--tally", build(t), "--dir", dir}
 	// The machines cannot tell each other when they are ready, so a busy host needs a later start.
 	for lead := 5 * time.Second; records == nil && !t.Failed(); lead *= 3 {
 		records = playAll(t, len(lines), lead, shared)
 	}
-	return records
+	return site, records
 }
 
 // playAll plays every machine's part, and returns their records, or nil if one was not ready in time.
@@ -218,7 +224,7 @@ func playAll(t *testing.T, machines int, lead time.Duration, args []string) (rec
 	defer stop()
 	dir, start := t.TempDir(), time.Now().Add(lead).Format(time.RFC3339)
 	for place := range machines {
-		record := filepath.Join(dir, strconv.Itoa(place))
+		record := filepath.Join(dir, strconv.Itoa(place)+".record")
 		records = append(records, record)
 		playing.Go(func() {
 			var output strings.Builder
@@ -244,10 +250,11 @@ func playAll(t *testing.T, machines int, lead time.Duration, args []string) (rec
 func TestRunThatCannotBeCarriedOut(t *testing.T) {
 	for want, args := range map[string][]string{
 		`unknown action "melt"`: {"run", lightScenario(t, `{"at": "1s", "do": "melt", "target": "voters"}`)},
+		"after the load ends":   {"run", lightScenario(t, `{"at": "4s", "do": "kill", "target": "voters"}`), "--duration", "3s"},
 		"no such file":          {"run", filepath.Join(t.TempDir(), "missing.json")},
 		"ended by itself":       {"run", lightScenario(t, ""), "--dir", t.TempDir(), "--tally", logtest.Must(exec.LookPath("false"))},
 		"is a directory":        {"run", lightScenario(t, ""), "--report", t.TempDir()},
-		"not a record":          {"judge", lightScenario(t, ""), write(t, "record", "text")},
+		"not a record":          {"judge", "--site", t.TempDir(), write(t, "record", "text")},
 	} {
 		if output := lab(t, 2, args...); !strings.Contains(output, want) {
 			t.Errorf("got %q, want %q", output, want)

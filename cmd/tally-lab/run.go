@@ -15,8 +15,8 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
-// withScenario is the body of a command whose first argument is a scenario file.
-func withScenario(body func(cmd *cobra.Command, sc *scenario.Scenario, rest []string) error) func(*cobra.Command, []string) error {
+// withScenario is the body of a command whose argument is a scenario file.
+func withScenario(body func(cmd *cobra.Command, sc *scenario.Scenario) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		sc, err := scenario.Load(args[0])
 		if err != nil {
@@ -25,7 +25,7 @@ func withScenario(body func(cmd *cobra.Command, sc *scenario.Scenario, rest []st
 		if err := overrideOf(cmd.Flags()).Apply(sc); err != nil {
 			return fmt.Errorf("%s with these flags: %w", args[0], err)
 		}
-		return body(cmd, sc, args[1:])
+		return body(cmd, sc)
 	}
 }
 
@@ -38,7 +38,7 @@ func runCommand() *cobra.Command {
 		Example: `  tally-lab run scenarios/steady.json --report report.json
   tally-lab run scenarios/failover.json --logs logs --profiles profiles`,
 		Args: cobra.ExactArgs(1),
-		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario, _ []string) error {
+		RunE: withScenario(func(cmd *cobra.Command, sc *scenario.Scenario) error {
 			if sc.NeedsPackets() && os.Geteuid() != 0 {
 				return elevated(cmd.Context())
 			}
@@ -133,8 +133,12 @@ func publish(cmd *cobra.Command, report *run.Report, path string) error {
 			return err
 		}
 	}
-	if !report.OK {
+	switch {
+	case report.OK:
+		return nil
+	case len(report.Violations) == 0:
+		return errUnjudged
+	default:
 		return errBroken
 	}
-	return nil
 }

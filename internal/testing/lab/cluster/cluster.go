@@ -120,7 +120,8 @@ func Start(cfg Config) (*Cluster, error) {
 	copy(c.seats.Holders[:], c.Voters)
 	for _, node := range Local(c.Nodes) {
 		if c.Direct {
-			if err := c.Network.GoDirect(node.Host, c.Device); err != nil {
+			cuts := slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool { return e.Do == scenario.Hold || e.Do == scenario.Isolate })
+			if err := c.Network.GoDirect(node.Host, c.Device, cuts); err != nil {
 				return c, err
 			}
 		}

@@ -105,3 +105,10 @@ func FuzzParseHosts(f *testing.F) {
 		}
 	})
 }
+
+func TestARangeOfHostsIsSpeltOut(t *testing.T) {
+	layout := logtest.Must(layoutOf("h{9..11}.x:8000 voter spare learner\nother clients notary"))
+	if got := layout.Members[2].Address; got != "h11.x:8000" || layout.Machines != 4 {
+		t.Errorf("voter c is at %s, on one of %d machines", got, layout.Machines)
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +30,7 @@ type Host struct {
 }
 
 // ParseHosts reads lines of the form "HOST[:PORT] ROLE...". Blank lines and text after # do not count.
+// A host such as h{0..2} stands for one line with each number.
 func ParseHosts(r io.Reader) ([]Host, error) {
 	var hosts []Host
 	lines := bufio.NewScanner(jsonfile.Text(r))
@@ -37,19 +40,39 @@ func ParseHosts(r io.Reader) ([]Host, error) {
 		if len(fields) == 0 {
 			continue
 		}
-		host, err := parseHost(fields)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		}
-		if hosts = append(hosts, host); len(hosts) > maxHosts {
-			return nil, fmt.Errorf("there are more than %d hosts", maxHosts)
+		for name := range spellOut(fields[0]) {
+			host, err := parseHost(name, fields[1:])
+			if err != nil {
+				return nil, fmt.Errorf("line %d: %w", number, err)
+			}
+			if hosts = append(hosts, host); len(hosts) > maxHosts {
+				return nil, fmt.Errorf("there are more than %d hosts", maxHosts)
+			}
 		}
 	}
 	return hosts, lines.Err()
 }
 
-func parseHost(fields []string) (Host, error) {
-	address := fields[0]
+var numbered = regexp.MustCompile(`^(.*)\{(\d{1,9})\.\.(\d{1,9})\}(.*)$`)
+
+// spellOut yields the names in a range, or else the text itself.
+func spellOut(text string) iter.Seq[string] {
+	parts := numbered.FindStringSubmatch(text)
+	if parts == nil {
+		return slices.Values([]string{text})
+	}
+	first, _ := strconv.Atoi(parts[2])
+	last, _ := strconv.Atoi(parts[3])
+	return func(yield func(string) bool) {
+		for n := first; n <= last; n++ {
+			if !yield(parts[1] + strconv.Itoa(n) + parts[4]) {
+				return
+			}
+		}
+	}
+}
+
+func parseHost(address string, roles []string) (Host, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		address = net.JoinHostPort(address, strconv.Itoa(firstPort))
 	}
@@ -59,7 +82,7 @@ func parseHost(fields []string) (Host, error) {
 	name, port, _ := net.SplitHostPort(address)
 	host := Host{Name: name}
 	host.Port, _ = strconv.Atoi(port)
-	for _, field := range fields[1:] {
+	for _, field := range roles {
 		role := Role(field)
 		if !slices.Contains([]Role{Voter, Spare, Learner, Notary, clients}, role) {
 			return Host{}, fmt.Errorf("unknown role %q: use voter, spare, learner, notary or clients", field)

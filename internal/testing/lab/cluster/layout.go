@@ -160,11 +160,22 @@ func OnHosts(sc *scenario.Scenario, hosts []Host) (Layout, error) {
 	return layout, nil
 }
 
+// Describe names a machine by its place and what it runs.
+func (l Layout) Describe(place int) string {
+	var runs []string
+	for _, member := range l.Members {
+		if member.Machine == place {
+			runs = append(runs, member.Name)
+		}
+	}
+	if slices.Contains(l.Clients, place) {
+		runs = append(runs, string(clients))
+	}
+	return fmt.Sprintf("the machine in place %d (%s)", place, strings.Join(runs, ", "))
+}
+
 // CheckDirect fails unless the nodes can do without proxies. A packet filter can then only cut whole machines off.
 func (l Layout) CheckDirect(sc *scenario.Scenario) error {
-	if n := sc.Network; len(n.RTT) > 0 || n.Jitter+n.LearnerRTT > 0 || n.LearnerMbit+n.ThinLearnerMbit > 0 {
-		return errors.New(`a direct run uses the real links alone, so leave "network" out of the scenario`)
-	}
 	for _, e := range sc.Events {
 		if e.Do == scenario.Slow || e.Do == scenario.Cut || e.Target.Kind == scenario.RegionMembers || e.Do == scenario.Isolate && !e.Target.OnLearners() {
 			return fmt.Errorf("%s: a direct run can disturb no links but by cutting learners off", e)

@@ -133,7 +133,11 @@ func (a *answers) finish(size uint64) {
 	for _, read := range a.bySize.items {
 		a.Fail(record.NeverWrong, "%s stated at %v that it had verified %d entries, but the log has only %d", a.nodes[read.Node], read.Ended, read.Size, size)
 	}
-	// The cluster's own balances for the audited accounts, and the reference's for the rest.
+	a.checkConservation()
+}
+
+// checkConservation adds up the cluster's own balances for the audited accounts, and the reference's for the rest.
+func (a *answers) checkConservation() {
 	if total := a.ledger.total() + a.surplus; total != 0 {
 		a.Fail(record.Conservation, "the balances add up to %d, not to zero", total)
 	}

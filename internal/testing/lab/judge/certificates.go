@@ -3,6 +3,7 @@ package judge
 import (
 	"crypto/ed25519"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -87,7 +88,7 @@ func (c *certificates) finish(size uint64) {
 	for _, certificate := range c.bySize.items {
 		c.judge(certificate, false)
 	}
-	c.checkSigners(slices.Collect(maps.Keys(c.rec.Certificates)))
+	c.checkSigners(math.MaxUint64)
 	for _, learner := range c.rec.Learners {
 		if handovers, asked := c.rec.Handovers[learner.Learner]; asked {
 			c.checkHandovers(learner, handovers, size)
@@ -95,8 +96,9 @@ func (c *certificates) finish(size uint64) {
 	}
 }
 
-// checkSigners is P4 for each certificate. A long run has millions, hence the workers.
-func (c *certificates) checkSigners(all []verify.Certificate) {
+// checkSigners is P4 for each certificate up to a size. A long run has millions, hence the workers.
+func (c *certificates) checkSigners(upTo uint64) {
+	all := slices.DeleteFunc(slices.Collect(maps.Keys(c.rec.Certificates)), func(c verify.Certificate) bool { return c.Size > upTo })
 	faults := make([]string, len(all))
 	workers := runtime.GOMAXPROCS(0)
 	var done sync.WaitGroup

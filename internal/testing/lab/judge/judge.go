@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"tally/internal/testing/lab/record"
@@ -28,13 +29,20 @@ type Witness interface {
 func Run(ctx context.Context, w Witness) *record.Part {
 	rec := w.Finish(ctx)
 	j := newJudge(rec)
-	if err := w.ReadBack(ctx, j.entry); err != nil {
+	err := w.ReadBack(ctx, j.entry)
+	switch {
+	case err == nil:
+		j.finish()
+	case ctx.Err() != nil:
+		j.finishEarly()
+	default:
 		// With part of the log, every later receipt would look lost; one violation says it better.
 		j.Fail(record.Saved, "the checks could not run: the log could not be read back beyond index %d: %v", j.tree.Size(), err)
-	} else {
-		j.finish()
+		j.finishEarly()
 	}
-	return j.summarise()
+	part := j.summarise()
+	part.Partial = err != nil
+	return part
 }
 
 // judge is the state of one pass over the log.
@@ -113,9 +121,17 @@ func (j *judge) currentRoot() verify.Hash {
 // finish judges what the log never came to.
 func (j *judge) finish() {
 	size := j.tree.Size()
-	j.receipts.finish(size)
+	j.receipts.finish(size, math.MaxUint64)
 	j.answers.finish(size)
 	j.certificates.finish(size)
+}
+
+// finishEarly judges what speaks of the entries that were read, and nothing beyond them.
+func (j *judge) finishEarly() {
+	size := j.tree.Size()
+	j.receipts.finish(size, size)
+	j.answers.checkConservation()
+	j.certificates.checkSigners(size)
 }
 
 // rootsKept is how many roots a learner's part has. A root commits to all before it, so a

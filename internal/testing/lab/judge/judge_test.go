@@ -2,6 +2,7 @@ package judge
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -189,9 +190,45 @@ func TestASwapThatMustLandWhileLearnersAreHeld(t *testing.T) {
 	timeline := []scenario.Event{{Do: scenario.Hold}, {Do: scenario.Replace, WhileHeld: true}}
 	for index, violations := range map[uint64]int{99: 1, 100: 0, 199: 0, 200: 1} {
 		var f record.Findings
-		checkSwapsWhileHeld(&f, timeline, []record.Event{{HeldFrom: new(uint64(100)), HeldTo: new(uint64(200))}, {Index: &index}})
+		checkSwapsWhileHeld(&f, timeline, true, []record.Event{{HeldFrom: new(uint64(100)), HeldTo: new(uint64(200))}, {Index: &index}})
 		if len(f.Violations) != violations {
 			t.Errorf("a swap at %d gives %v", index, f.Violations)
 		}
+	}
+}
+
+// cutShort judges a run whose time ran out once the first entries of the log had been read back.
+func (r *run) cutShort(entries int) record.Findings {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	r.log, r.readBackErr = r.log[:entries], ctx.Err()
+	return Together(r.sc, []*record.Part{Run(ctx, r)}, r.events)
+}
+
+func TestWhatWasNotReadIsNotViolated(t *testing.T) {
+	for entries := range len(honestRun().log) {
+		if verdict := honestRun().cutShort(entries); len(verdict.Violations) > 0 {
+			t.Errorf("with %d entries: %v", entries, verdict.Violations)
+		}
+	}
+	if unjudged := honestRun().cutShort(8).Unjudged; !slices.ContainsFunc(unjudged, func(v record.Violation) bool { return v.Promise == record.Restore }) {
+		t.Errorf("the new generation was not reached, yet only this was not judged: %v", unjudged)
+	}
+}
+
+func TestWhatWasReadIsStillJudged(t *testing.T) {
+	r := honestRun()
+	r.log[5].Attachment = []byte("changed")
+	if verdict := r.cutShort(8); verdict.Failures[record.Saved] != 1 {
+		t.Errorf("violations: %v", verdict.Violations)
+	}
+}
+
+func TestALearnerThatHadTooLittleTimeIsNotJudged(t *testing.T) {
+	r := honestRun()
+	r.rec.Learners[0].Size--
+	r.rec.Learners[0].CutShort = true
+	if verdict := r.verdict(); len(verdict.Violations) > 0 || len(verdict.Unjudged) != 1 || !strings.Contains(verdict.Unjudged[0].Detail, "learner-0") {
+		t.Errorf("violations: %v; not judged: %v", verdict.Violations, verdict.Unjudged)
 	}
 }

@@ -111,11 +111,11 @@ func (r *receipts) checkOrder(receipt record.Answer) {
 	}
 }
 
-// finish is P1: each receipt is still true of the log that is left after all faults.
-func (r *receipts) finish(size uint64) {
+// finish is P1: each receipt for an index below some limit is still true of the log that is left after all faults.
+func (r *receipts) finish(size, below uint64) {
 	for number := range r.rec.Commands {
 		c := &r.rec.Commands[number]
-		if !c.Saved {
+		if !c.Saved || c.Index >= below {
 			continue
 		}
 		r.Count(record.Saved, 1)

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"tally/internal/testing/lab/record"
@@ -17,39 +18,45 @@ func Together(sc *scenario.Scenario, parts []*record.Part, events []record.Event
 	for _, part := range parts {
 		f.Merge(part.Findings)
 	}
+	// That something is missing from the records is a violation only if they are whole.
+	noneLost := !slices.ContainsFunc(parts, func(p *record.Part) bool { return p.Lost })
+	whole := noneLost && !slices.ContainsFunc(parts, func(p *record.Part) bool { return p.Partial })
 	driver := record.JoinDrivers(parts)
 	if driver == nil {
-		f.Fail(record.Saved, "the checks could not run: there is no record of a machine that sent commands")
+		f.Doubt(noneLost, record.Saved, "the checks could not run: there is no record of a machine that sent commands")
 		return f
 	}
-	checkSameLog(&f, parts[slices.IndexFunc(parts, func(p *record.Part) bool { return p.Driver != nil })], parts)
-	checkCatchUp(&f, sc, driver, parts)
+	drivers := slices.DeleteFunc(slices.Clone(parts), func(p *record.Part) bool { return p.Driver == nil })
+	furthest := slices.MaxFunc(drivers, func(x, y *record.Part) int { return cmp.Compare(x.LogSize, y.LogSize) })
+	wholeLog := slices.ContainsFunc(drivers, func(p *record.Part) bool { return !p.Partial })
+	checkSameLog(&f, furthest, wholeLog, parts)
+	checkCatchUp(&f, sc, driver, noneLost, parts)
 	for _, event := range events {
-		checkSeatChange(&f, driver.Epochs, event)
+		checkSeatChange(&f, driver.Epochs, wholeLog, event)
 	}
-	checkSwapsWhileHeld(&f, sc.Timeline(), events)
+	checkSwapsWhileHeld(&f, sc.Timeline(), noneLost, events)
 	for _, check := range record.Checks {
 		if f.Cases[check] == 0 && exercises(sc, driver, events, check) {
-			f.Fail(check, "the scenario exercises this promise, but the check judged no case")
+			f.Doubt(whole, check, "the scenario exercises this promise, but the check judged no case")
 		}
 	}
 	return f
 }
 
 // checkSwapsWhileHeld fails a run that was to make learners catch up across a change of membership, and did not.
-func checkSwapsWhileHeld(f *record.Findings, timeline []scenario.Event, events []record.Event) {
+func checkSwapsWhileHeld(f *record.Findings, timeline []scenario.Event, noneLost bool, events []record.Event) {
 	for i, planned := range timeline {
 		if planned.WhileHeld && !slices.ContainsFunc(events, func(hold record.Event) bool {
 			index := events[i].Index
 			return index != nil && hold.HeldFrom != nil && *hold.HeldFrom <= *index && *index < *hold.HeldTo
 		}) {
-			f.Fail(record.Membership, "%s was not logged while learners were held, so the run does not show what it is for", planned)
+			f.Doubt(noneLost, record.Membership, "%s was not logged while learners were held, so the run does not show what it is for", planned)
 		}
 	}
 }
 
 // checkSameLog makes sure that all machines judged their records against one history.
-func checkSameLog(f *record.Findings, driver *record.Part, parts []*record.Part) {
+func checkSameLog(f *record.Findings, driver *record.Part, wholeLog bool, parts []*record.Part) {
 	for _, part := range parts {
 		if part == driver || len(part.Learners) == 0 && part.Driver == nil {
 			continue
@@ -68,24 +75,24 @@ func checkSameLog(f *record.Findings, driver *record.Part, parts []*record.Part)
 		}
 		f.Count(record.OneHistory, compared)
 		if compared == 0 {
-			f.Fail(record.OneHistory, "the log of %s (size %d) could not be compared with the voters' (size %d)", name, part.LogSize, driver.LogSize)
+			f.Doubt(wholeLog && !part.Partial, record.OneHistory, "the log of %s (size %d) could not be compared with the voters' (size %d)", name, part.LogSize, driver.LogSize)
 		}
 	}
 }
 
-func checkCatchUp(f *record.Findings, sc *scenario.Scenario, driver *record.Driver, parts []*record.Part) {
+func checkCatchUp(f *record.Findings, sc *scenario.Scenario, driver *record.Driver, noneLost bool, parts []*record.Part) {
 	watched := map[string]bool{}
 	for _, part := range parts {
 		for _, learner := range part.Learners {
 			watched[learner.Learner] = true
 			f.Count(record.CatchUp, 1)
 			if learner.Size < driver.Receipted {
-				f.Fail(record.CatchUp, "%s stopped at size %d, short of the %d entries that have receipts", learner.Learner, learner.Size, driver.Receipted)
+				f.Doubt(!learner.CutShort, record.CatchUp, "%s stopped at size %d, short of the %d entries that have receipts", learner.Learner, learner.Size, driver.Receipted)
 			}
 		}
 	}
 	if len(watched) != sc.AllLearners() {
-		f.Fail(record.CatchUp, "there are records of %d learners, and the scenario has %d", len(watched), sc.AllLearners())
+		f.Doubt(noneLost, record.CatchUp, "there are records of %d learners, and the scenario has %d", len(watched), sc.AllLearners())
 	}
 }
 
@@ -98,7 +105,7 @@ func losesPromises(event record.Event) bool {
 // checkSeatChange demands that the log shows the change of membership that an event calls
 // for: a new holder after a swap (P4), and a new generation after a loss of data (P6). The
 // certificates themselves were checked against the log where they were recorded.
-func checkSeatChange(f *record.Findings, epochs []record.Epoch, event record.Event) {
+func checkSeatChange(f *record.Findings, epochs []record.Epoch, wholeLog bool, event record.Event) {
 	if len(epochs) == 0 {
 		return
 	}
@@ -117,12 +124,12 @@ func checkSeatChange(f *record.Findings, epochs []record.Epoch, event record.Eve
 		case event.Do == scenario.Replace:
 			f.Count(record.Membership, 1)
 			if last.Identity == old.Identity {
-				f.Fail(record.Membership, "seat %s was replaced at %v, but the log still gives it to %s", old.Name, event.At, old.Identity)
+				f.Doubt(wholeLog, record.Membership, "seat %s was replaced at %v, but the log still gives it to %s", old.Name, event.At, old.Identity)
 			}
 		case losesPromises(event):
 			f.Count(record.Restore, 1)
 			if last.Identity == old.Identity && last.Generation <= old.Generation {
-				f.Fail(record.Restore, "seat %s lost data to %s at %v, but the log never moves it on from generation %d", old.Name, event.Do, event.At, old.Generation)
+				f.Doubt(wholeLog, record.Restore, "seat %s lost data to %s at %v, but the log never moves it on from generation %d", old.Name, event.Do, event.At, old.Generation)
 			}
 			checkSignedSince(f, epochs[before:], seat)
 		}

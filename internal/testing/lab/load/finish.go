@@ -44,32 +44,36 @@ func (w *Workload) Finish(ctx context.Context) *record.Record {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	w.collect(ctx, current)
+	w.collect(ctx)
 	return &w.rec
 }
 
 // awaitCurrent gives those of this machine's nodes that come to hold every receipted entry.
+// It takes at most half of the time that is left, so that what the others answered can still be judged.
 func (w *Workload) awaitCurrent(ctx context.Context) []*node {
+	if deadline, limited := ctx.Deadline(); limited {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
 	nodes := w.beside
 	if w.rec.Driver {
 		nodes = slices.Concat(w.voters, w.beside)
 	}
-	reached := make([]*node, len(nodes))
 	var waiting sync.WaitGroup
-	for i, n := range nodes {
+	for _, n := range nodes {
 		waiting.Go(func() {
-			if w.catchUp(ctx, n) {
-				reached[i] = n
-			}
+			n.current = w.catchUp(ctx, n)
+			n.cutShort = !n.current && ctx.Err() != nil
 		})
 	}
 	waiting.Wait()
-	reached = slices.DeleteFunc(reached, func(n *node) bool { return n == nil })
-	behind := slices.DeleteFunc(slices.Clone(w.voters), func(n *node) bool { return slices.Contains(reached, n) })
+	behind := slices.DeleteFunc(slices.Clone(w.voters), func(n *node) bool { return n.current })
 	if holders := len(w.voters) - len(behind); w.rec.Driver && holders < 2 {
-		w.fail(record.Saved, "after the faults, only %d of the voters show the %d entries that have receipts", holders, w.Highest())
+		waited := !slices.ContainsFunc(behind, func(n *node) bool { return n.cutShort })
+		w.doubt(waited, record.Saved, "after the faults, only %d of the voters show the %d entries that have receipts", holders, w.Highest())
 	}
-	return reached
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.current })
 }
 
 // catchUp waits for as long as the node makes good progress.
@@ -146,12 +150,12 @@ func (w *Workload) audit(ctx context.Context, current []*node) {
 }
 
 // collect moves what the nodes answered into the record.
-func (w *Workload) collect(ctx context.Context, current []*node) {
+func (w *Workload) collect(ctx context.Context) {
 	w.rec.Handovers = map[string][]verify.Handover{}
 	for _, n := range w.beside {
-		n.progress.Learner, n.progress.Size = n.name, n.size.Load()
+		n.progress.Learner, n.progress.Size, n.progress.CutShort = n.name, n.size.Load(), n.cutShort
 		w.rec.Learners = append(w.rec.Learners, n.progress)
-		if slices.Contains(current, n) && ctx.Err() == nil {
+		if n.current || n.cutShort {
 			w.collectHandovers(ctx, n)
 		}
 	}
@@ -166,10 +170,10 @@ func (w *Workload) collect(ctx context.Context, current []*node) {
 }
 
 func (w *Workload) collectHandovers(ctx context.Context, n *node) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	try, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	if err := n.reader.Refresh(ctx); err != nil {
-		w.fail(record.Membership, "%s does not prove its membership changes: %v", n.name, err)
+	if err := n.reader.Refresh(try); err != nil {
+		w.doubt(n.current && ctx.Err() == nil, record.Membership, "%s does not prove its membership changes: %v", n.name, err)
 		return
 	}
 	w.rec.Handovers[n.name] = n.reader.Trust().History().Handovers()

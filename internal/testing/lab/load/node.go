@@ -32,6 +32,10 @@ type node struct {
 	inFlight atomic.Int64
 	// progress belongs to the node's watcher until that has stopped.
 	progress record.Progress
+	// current says that it held every receipted entry after the load, and cutShort that there was no time to wait for that.
+	current, cutShort bool
+	// failed is set once it has not given entries that it was asked for.
+	failed atomic.Bool
 
 	mu    sync.Mutex
 	reads chunks[record.Read]

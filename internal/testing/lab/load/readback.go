@@ -1,11 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tally/client"
@@ -18,19 +18,27 @@ const (
 	// and must hash whatever it takes from the archive. Each one in flight holds about 10 MB.
 	stretchLength  = 1 << 15
 	stretchesAhead = 12
+	// A learner's machine has few cores, but one can serve while another judges.
+	stretchesAheadBeside = 3
 )
 
-// ReadBack passes on the whole log in order, without attachments. The machine that sent the commands
-// reads it from the voters, and any other from its own learner; each turns to the other nodes
-// for what those cannot give.
+// ReadBack passes on the log in order, without attachments. A machine that sent commands reads all of it from the voters.
+// Any other reads only as far as its learners answered, and from them if they are current.
+// Each turns to the other nodes for what those cannot give.
 func (w *Workload) ReadBack(ctx context.Context, each func(record.Entry)) error {
-	from, ahead := logSources{nodes: slices.Concat(w.beside, w.voters)}, 1
-	if w.rec.Driver { // A learner's machine has neither the cores nor the memory to read ahead.
-		from.nodes, ahead = slices.Concat(w.voters, w.beside[:min(len(w.beside), 3)]), stretchesAhead
+	own, ahead, wanted := w.beside, stretchesAheadBeside, w.sizeInRecord()
+	if w.rec.Driver {
+		own, ahead = w.voters, stretchesAhead
+	} else if wanted == 0 {
+		return nil
 	}
-	end, err := w.findEnd(ctx, from.nodes)
+	from := newLogSources(own, slices.Concat(w.voters, w.beside[:min(len(w.beside), 3)]))
+	end, err := w.findEnd(ctx, from.inTurn(0), wanted)
 	if err != nil {
 		return err
+	}
+	if !w.rec.Driver {
+		end = min(end, wanted)
 	}
 	return readInOrder(ctx, end, ahead, from.read, each)
 }
@@ -61,19 +69,37 @@ func readInOrder(ctx context.Context, end uint64, ahead int, read readStretch, e
 	return nil
 }
 
-// logSources are the nodes that the log may be read from, the best first.
-type logSources struct {
-	nodes []*node
-	// working is the place of the node to ask first, so that one that is down is waited for only once.
-	working atomic.Int64
+// logSources are the nodes that the log may be read from. The best share the work, and the rest stand in for them.
+type logSources struct{ best, rest []*node }
+
+// newLogSources leaves a machine's own nodes alone while they lag, since they have no processor to spare.
+func newLogSources(own, others []*node) (s logSources) {
+	s.best = slices.DeleteFunc(slices.Clone(own), func(n *node) bool { return !n.current })
+	if len(s.best) == 0 {
+		s.best = slices.DeleteFunc(slices.Clone(others), func(n *node) bool { return slices.Contains(own, n) && !n.current })
+	}
+	s.rest = slices.DeleteFunc(slices.Clone(others), func(n *node) bool { return slices.Contains(s.best, n) })
+	return s
 }
 
-func (s *logSources) read(ctx context.Context, from, to uint64) ([]record.Entry, error) {
-	entries, first := make([]record.Entry, 0, to-from), int(s.working.Load())
+// inTurn lists the nodes to ask for a stretch. Those that have failed come last, so that one that is down is waited for only once.
+func (s logSources) inTurn(stretch uint64) []*node {
+	first := stretch % uint64(max(len(s.best), 1))
+	var working, failed []*node
+	for _, n := range slices.Concat(s.best[first:], s.best[:first], s.rest) {
+		if n.failed.Load() {
+			failed = append(failed, n)
+		} else {
+			working = append(working, n)
+		}
+	}
+	return append(working, failed...)
+}
+
+func (s logSources) read(ctx context.Context, from, to uint64) ([]record.Entry, error) {
+	entries := make([]record.Entry, 0, to-from)
 	var failures []error
-	for try := range s.nodes {
-		place := (first + try) % len(s.nodes)
-		n := s.nodes[place]
+	for _, n := range s.inTurn(from / stretchLength) {
 		// A tail waits for entries that have yet to come, and in a stalled cluster they never do.
 		reading, giveUp := context.WithCancel(ctx)
 		silence := time.AfterFunc(patience/2, giveUp)
@@ -90,17 +116,15 @@ func (s *logSources) read(ctx context.Context, from, to uint64) ([]record.Entry,
 		silence.Stop()
 		giveUp()
 		if from+uint64(len(entries)) == to {
-			s.working.CompareAndSwap(int64(first), int64(place))
 			return entries, nil
 		}
+		n.failed.Store(true)
 	}
 	return entries, errors.Join(failures...)
 }
 
-// findEnd gives a size of the log that covers everything in the record or, if no node has so
-// much, the largest there is: the checks then say what was lost.
-func (w *Workload) findEnd(ctx context.Context, sources []*node) (end uint64, err error) {
-	var wanted uint64
+// sizeInRecord is the largest size of the log that anything in the record speaks of.
+func (w *Workload) sizeInRecord() (wanted uint64) {
 	for _, n := range w.nodes {
 		wanted = max(wanted, n.size.Load())
 		for _, handover := range w.rec.Handovers[n.name] {
@@ -110,6 +134,12 @@ func (w *Workload) findEnd(ctx context.Context, sources []*node) (end uint64, er
 	for certificate := range w.rec.Certificates {
 		wanted = max(wanted, certificate.Size)
 	}
+	return wanted
+}
+
+// findEnd gives a size of the log that is at least the wanted one or, if no node has so
+// much, the largest there is: the checks then say what was lost.
+func (w *Workload) findEnd(ctx context.Context, sources []*node, wanted uint64) (end uint64, err error) {
 	for _, fresh := range []client.Freshness{{MinIndex: wanted}, {}} {
 		for _, n := range sources {
 			try, cancel := context.WithTimeout(ctx, w.lastTry())
@@ -122,8 +152,8 @@ func (w *Workload) findEnd(ctx context.Context, sources []*node) (end uint64, er
 			}
 		}
 	}
-	if end > 0 {
+	if end > 0 && ctx.Err() == nil {
 		return end, nil
 	}
-	return 0, fmt.Errorf("no node says how long the log is: %w", err)
+	return 0, fmt.Errorf("no node says how long the log is: %w", cmp.Or(ctx.Err(), err))
 }

@@ -42,3 +42,24 @@ func TestReadBackIsInOrderBoundedAndEndsAtTheFirstFailure(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLogIsReadFromTheCurrentNodesInTurn(t *testing.T) {
+	a, b, c, learner := &node{name: "a", current: true}, &node{name: "b"}, &node{name: "c", current: true}, &node{name: "l"}
+	expect := func(own []*node, stretch uint64, want string) {
+		t.Helper()
+		var got string
+		for _, n := range newLogSources(own, []*node{a, b, c, learner}).inTurn(stretch) {
+			got += n.name
+		}
+		if got != want {
+			t.Errorf("stretch %d is read from %s, want %s", stretch, got, want)
+		}
+	}
+	expect([]*node{a, b, c}, 0, "acbl")
+	expect([]*node{a, b, c}, 1, "cabl")
+	expect([]*node{learner}, 1, "bcal")
+	learner.current = true
+	expect([]*node{learner}, 1, "labc")
+	a.failed.Store(true)
+	expect([]*node{a, b, c}, 0, "cbla")
+}

@@ -129,6 +129,9 @@ func (n *Network) Close() {
 	if n.packets != nil {
 		n.packets.Close()
 	}
+	if n.filter != nil {
+		n.filter.Close()
+	}
 }
 
 // Add places a new host, and with real packets gives it a namespace.

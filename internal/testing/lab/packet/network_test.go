@@ -203,3 +203,57 @@ func BenchmarkATripBesideACrowd(b *testing.B) {
 	})
 	b.ReportMetric(float64(late.Load())/1e6/float64(max(frames.Load(), 1)), "late-ms")
 }
+
+func TestAHeldPacketArrivesLateAndIsNotLost(t *testing.T) {
+	until := time.Now().Add(300 * time.Millisecond)
+	p := start(t, Link{NotBefore: until})
+	receiver := p.listenUDP(t)
+	logtest.Must(p.dial(t, receiver.LocalAddr()).Write([]byte("held")))
+	if got := receive(receiver); string(got) != "held" || time.Now().Before(until) {
+		t.Errorf("got %q, %v early", got, time.Until(until))
+	}
+}
+
+func TestAWireGoesRoundTheLink(t *testing.T) {
+	p := start(t, Link{Loss: 1})
+	logtest.Must(0, p.a.Wire(p.b))
+	var listener net.Listener
+	logtest.Must(0, p.b.Do(func() (err error) {
+		listener, err = net.Listen("tcp", p.b.address.String()+":0")
+		return err
+	}))
+	defer listener.Close()
+	if p.dial(t, listener.Addr()); p.a.BytesSent() != 0 {
+		t.Errorf("the link saw %d bytes", p.a.BytesSent())
+	}
+}
+
+func TestAFilterDropsWhatItIsToldToWhileItIsOpen(t *testing.T) {
+	p := start(t, Link{})
+	var filter *Filter
+	err := p.b.Do(func() (err error) {
+		filter, err = NewFilter()
+		return err
+	})
+	if errors.Is(err, unix.EPROTONOSUPPORT) || errors.Is(err, unix.EOPNOTSUPP) {
+		t.Skip("this kernel has no nftables:", err)
+	}
+	logtest.Must(0, err)
+	// The loopback carries a packet within the write, so none is still on its way when the filter changes.
+	receiver := p.listenUDP(t)
+	sender := logtest.Must(p.b.Dial(t.Context(), new(net.Dialer), "udp", receiver.LocalAddr().String()))
+	defer sender.Close()
+	var many []netip.Addr
+	for n := range 2 * addressesAtOnce {
+		many = append(many, Address(n))
+	}
+	for want, lift := range []func(){func() { logtest.Must(0, filter.Drop(many[:1])) }, filter.Close} {
+		logtest.Must(0, filter.Drop(many))
+		logtest.Must(sender.Write([]byte("dropped")))
+		lift()
+		logtest.Must(sender.Write([]byte{byte(want)}))
+		if got := receive(receiver); !bytes.Equal(got, []byte{byte(want)}) {
+			t.Errorf("got %q", got)
+		}
+	}
+}

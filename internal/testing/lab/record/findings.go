@@ -39,6 +39,8 @@ type Findings struct {
 	Failures map[Check]int64 `json:"failures,omitempty"`
 	// Violations spells out the first few failures of each check.
 	Violations []Violation `json:"violations,omitempty"`
+	// Unjudged says what a check could not look at, because a machine was lost or ran out of time.
+	Unjudged []Violation `json:"not_judged,omitempty"`
 }
 
 // Count notes that a check judged n more cases.
@@ -59,11 +61,26 @@ func (f *Findings) Fail(check Check, format string, args ...any) {
 	}
 }
 
+// Skip notes something that a check could not judge. That is no violation, and no pass.
+func (f *Findings) Skip(check Check, format string, args ...any) {
+	f.Unjudged = append(f.Unjudged, Violation{check, fmt.Sprintf(format, args...)})
+}
+
+// Doubt is Fail if the evidence is whole, and otherwise Skip.
+func (f *Findings) Doubt(whole bool, check Check, format string, args ...any) {
+	if whole {
+		f.Fail(check, format, args...)
+	} else {
+		f.Skip(check, "as far as the records go, "+format, args...)
+	}
+}
+
 // Merge adds another machine's findings.
 func (f *Findings) Merge(other Findings) {
 	for check, n := range other.Cases {
 		f.Count(check, n)
 	}
+	f.Unjudged = append(f.Unjudged, other.Unjudged...)
 	spelt := map[Check]int64{}
 	for _, v := range other.Violations {
 		f.Fail(v.Promise, "%s", v.Detail)

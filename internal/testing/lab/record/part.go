@@ -16,6 +16,10 @@ type Part struct {
 	LogSize uint64            `json:"log_size"`
 	Roots   map[uint64]Digest `json:"roots"`
 
+	// Partial says that the machine read only the beginning of the log, and Lost that the part stands for a missing record.
+	Partial bool `json:"partial,omitempty"`
+	Lost    bool `json:"-"`
+
 	// Learners, Reads and ReadLatency come from the readers on this machine.
 	Learners    []Progress `json:"learners,omitempty"`
 	Reads       ReadCounts `json:"reads"`
@@ -90,6 +94,8 @@ type Progress struct {
 	Steps []int64 `json:"steps"`
 	// Size is the largest verified size that the learner stated.
 	Size uint64 `json:"size"`
+	// CutShort says that the machine's time ran out before the learner had had the scenario's patience.
+	CutShort bool `json:"cut_short,omitempty"`
 }
 
 // Times gives the times at which entries First, First+Stride and so on became readable.

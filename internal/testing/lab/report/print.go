@@ -109,10 +109,17 @@ func (r *Report) printVerdict(text *strings.Builder) {
 		// A detail may quote a node's error; %q keeps its control characters off the terminal.
 		fmt.Fprintf(text, "VIOLATION %s: %q\n", v.Promise, v.Detail)
 	}
+	const mostUnjudged = 20
+	for _, v := range r.Unjudged[:min(len(r.Unjudged), mostUnjudged)] {
+		fmt.Fprintf(text, "NOT JUDGED %s: %q\n", v.Promise, v.Detail)
+	}
 	r.printSummary(text)
-	if r.OK {
+	switch {
+	case r.OK:
 		text.WriteString("ok: every check held\n")
-	} else {
+	case len(r.Violations) == 0:
+		fmt.Fprintf(text, "INCOMPLETE: no violation, and %d things not judged\n", len(r.Unjudged))
+	default:
 		text.WriteString("FAILED\n")
 	}
 }

@@ -21,10 +21,12 @@ const eventWindow = 5 * time.Second
 
 // Report is the verdict on a run and its figures. Times are in milliseconds.
 type Report struct {
-	Name       string                 `json:"name"`
-	OK         bool                   `json:"ok"`
-	Violations []record.Violation     `json:"violations"`
-	Checks     map[record.Check]int64 `json:"checks"`
+	Name       string             `json:"name"`
+	OK         bool               `json:"ok"`
+	Violations []record.Violation `json:"violations"`
+	// Unjudged is what the checks could not look at. A run with any is not OK.
+	Unjudged []record.Violation     `json:"not_judged,omitempty"`
+	Checks   map[record.Check]int64 `json:"checks"`
 	// Failures counts the failed cases of each check; Violations spells out only the first few.
 	Failures map[record.Check]int64 `json:"failures,omitempty"`
 
@@ -144,7 +146,7 @@ type Usage struct {
 func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, usage Usage) *Report {
 	findings := judge.Together(sc, parts, events)
 	r := &Report{
-		Name: sc.Name, OK: len(findings.Violations) == 0, Checks: findings.Cases, Failures: findings.Failures,
+		Name: sc.Name, OK: len(findings.Violations)+len(findings.Unjudged) == 0, Unjudged: findings.Unjudged, Checks: findings.Cases, Failures: findings.Failures,
 		Violations: append([]record.Violation{}, findings.Violations...),
 		Events:     []Event{}, Voters: usage.Voters, Notaries: usage.Notaries, Learners: summariseLearners(usage.Learners),
 		Stages: usage.Stages, VoterSeconds: usage.VoterSeconds,

@@ -148,7 +148,7 @@ func TestTheSummaryIsShortWhateverTheRun(t *testing.T) {
 	r.LatencyByRegion, r.Hosts = map[string]Spread{"a": slow, "b": slow, "c": slow}, make([]Host, 1000)
 	r.Events = slices.Repeat([]Event{{Do: scenario.PowerCut, At: *long, Latency: slow, LongestGap: *long, CurrentAfter: &slow}}, 100)
 	var text strings.Builder
-	if r.printSummary(&text); text.Len() > 800 {
+	if r.printSummary(&text); text.Len() > 840 {
 		t.Errorf("%d characters leave no room for the verdict:%s", text.Len(), &text)
 	}
 }

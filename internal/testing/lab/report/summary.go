@@ -10,7 +10,7 @@ import (
 
 // The summary stays under 900 characters, for tools that keep only the end of the output.
 const (
-	summedEvents = 3
+	summedEvents = 4
 	summedName   = 40
 )
 
@@ -24,13 +24,14 @@ func (r *Report) printSummary(text *strings.Builder) {
 		Figure(r.Latency.P50), Figure(r.Latency.P99), strings.Join(regions, "/"), Figure(r.Latency.P999), r.LongestGap)
 	fmt.Fprintf(text, "staleness p99 %s, own-write read p99 %s, reads unanswered %d, send lag p99 %s\n",
 		Figure(r.Staleness.P99), Figure(r.OwnWriteLatency.P99), r.Reads.Offered-r.Reads.Answered, Figure(r.SendLag.P99))
-	for _, e := range r.Events[:min(len(r.Events), summedEvents)] {
+	faults := slices.DeleteFunc(slices.Clone(r.Events), func(e Event) bool { return e.Do == scenario.Backup })
+	for _, e := range faults[:min(len(faults), summedEvents)] {
 		fmt.Fprintf(text, "%s at %.1f s: p99 %s, gap %.1f", e.Do, e.At/1000, Figure(e.Latency.P99), e.LongestGap)
 		switch {
 		case e.Staleness != nil:
 			fmt.Fprintf(text, ", their staleness p99 %s\n", Figure(e.Staleness.P99))
 		case e.CurrentAfter != nil:
-			fmt.Fprintf(text, ", learners current after p50 %s, p99 %s, max %s\n", Figure(e.CurrentAfter.P50), Figure(e.CurrentAfter.P99), Figure(e.CurrentAfter.Max))
+			fmt.Fprintf(text, ", current after p50 %s, p99 %s, max %s\n", Figure(e.CurrentAfter.P50), Figure(e.CurrentAfter.P99), Figure(e.CurrentAfter.Max))
 		default:
 			fmt.Fprintf(text, ", recovered after %s\n", Figure(e.RecoveredAfter))
 		}

@@ -93,7 +93,7 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 		}
 	}
 	for i, node := range m.cluster.Nodes {
-		if sent := node.Host.BytesSent() - sentBefore[i]; sent > 0 && (node.IsLocal() || !m.Direct) {
+		if sent := node.Host.BytesSent() - sentBefore[i]; sent > 0 && (node.IsLocal() || !m.direct) {
 			result.Sent[node.Name] = sent
 		}
 	}

@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tally/internal/base/atomicfile"
@@ -18,7 +20,7 @@ import (
 )
 
 const (
-	recordVersion  = 1
+	recordVersion  = 2
 	maxRecordBytes = 1 << 30
 )
 
@@ -76,6 +78,31 @@ func LoadRecord(path string) (*Record, error) {
 		return nil, fmt.Errorf("%s is not a record that this tally-lab can read: %w", path, err)
 	}
 	return r, nil
+}
+
+// FindRecords loads the files that are named, and each *.record under the folders that are.
+// One of the latter that cannot be read is only passed to skip, since a machine may be lost while it writes.
+func FindRecords(paths []string, skip func(error)) (records []*Record, err error) {
+	for _, named := range paths {
+		err := filepath.WalkDir(named, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() || path != named && filepath.Ext(path) != ".record" {
+				return err
+			}
+			switch r, err := LoadRecord(path); {
+			case err == nil:
+				records = append(records, r)
+			case path == named:
+				return err
+			default:
+				skip(err)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return records, nil
 }
 
 func readRecord(packed io.Reader) (*Record, error) {

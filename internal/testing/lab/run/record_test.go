@@ -31,7 +31,7 @@ func twoMachines(t testing.TB) (*scenario.Scenario, []*Record) {
 func TestBytesSentAddUpOverMachines(t *testing.T) {
 	sc, records := twoMachines(t)
 	records[1].Failures = []Failure{{"crash", "b fell over"}}
-	report, err := Judge(sc, records)
+	report, err := Judge(sc, cluster.Layout{}, records)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestRecordsOfOtherRunsAreRefused(t *testing.T) {
 	} {
 		sc, records := twoMachines(t)
 		spoil(records[1])
-		if _, err := Judge(sc, records); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Judge(sc, cluster.Layout{}, records); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

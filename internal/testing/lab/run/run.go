@@ -41,8 +41,6 @@ type Options struct {
 	Archive string
 	// VoterCores sets that many processors apart for each voter, and others for the learners; zero shares them all.
 	VoterCores int
-	// Direct has the nodes of a run across machines use the real links with no proxy.
-	Direct bool
 	// Progress hears what the run is doing.
 	Progress io.Writer
 }
@@ -57,7 +55,7 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*Report, 
 	var verdict *Report
 	m := &machine{Options: options, sc: sc, layout: layout}
 	err = m.run(ctx, func(_ context.Context, own *Record) (ok bool, err error) {
-		verdict, err = Judge(sc, []*Record{own})
+		verdict, err = Judge(sc, layout, []*Record{own})
 		return err == nil && verdict.OK, err
 	})
 	return verdict, err
@@ -65,9 +63,8 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options) (*Report, 
 
 // Part is one machine's place in a run across several.
 type Part struct {
-	Layout  cluster.Layout
 	Machine int
-	// Site is a copy of the folder that cluster.Prepare made for the layout.
+	// Site is a copy of the folder that [Plan.Prepare] made.
 	Site string
 	// Start is when the load begins. The nodes start at once, and must be ready by then.
 	Start time.Time
@@ -79,17 +76,19 @@ type Part struct {
 }
 
 // Play carries out one machine's part.
-func Play(ctx context.Context, sc *scenario.Scenario, part Part, options Options) error {
+func Play(ctx context.Context, part Part, options Options) error {
 	if late := time.Since(part.Start); late > 0 {
 		return fmt.Errorf("the start time passed %s ago", late.Round(time.Second))
 	}
-	if options.Direct {
-		if err := part.Layout.CheckDirect(sc); err != nil {
-			return err
-		}
+	plan, err := LoadPlan(part.Site)
+	if err != nil {
+		return err
 	}
-	m := &machine{Options: options, sc: sc, layout: part.Layout, place: part.Machine, site: part.Site, start: part.Start}
-	m.end = part.Start.Add(sc.Duration.D() + part.Linger)
+	if part.Machine < 0 || part.Machine >= plan.Layout.Machines {
+		return fmt.Errorf("the place must be from 0 to %d, as the hosts were listed for %s", plan.Layout.Machines-1, part.Site)
+	}
+	m := &machine{Options: options, sc: plan.Scenario, layout: plan.Layout, direct: plan.Direct, place: part.Machine, site: part.Site, start: part.Start}
+	m.end = part.Start.Add(m.sc.Duration.D() + part.Linger)
 	return m.run(ctx, func(ctx context.Context, own *Record) (bool, error) {
 		if err := own.Save(part.RecordFile); err != nil {
 			return false, err
@@ -98,7 +97,7 @@ func Play(ctx context.Context, sc *scenario.Scenario, part Part, options Options
 		if len(cluster.Local(m.cluster.Nodes)) > 0 {
 			wait.Sleep(ctx, time.Until(m.end))
 		}
-		return len(own.Failures)+len(own.Part.Violations) == 0, nil
+		return len(own.Failures)+len(own.Part.Violations)+len(own.Part.Unjudged) == 0, nil
 	})
 }
 

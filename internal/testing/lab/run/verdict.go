@@ -36,8 +36,11 @@ type Report struct {
 	retains bool
 }
 
-// Judge makes the report of a run from the records of its machines. A missing record is a failure.
-func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
+// allRecords is the check that every machine's record is there, and whole.
+const allRecords record.Check = "records"
+
+// Judge makes the report of a run from the records of its machines. What a missing one would have shown is not judged.
+func Judge(sc *scenario.Scenario, layout cluster.Layout, records []*Record) (*Report, error) {
 	missing, err := checkRecords(sc, records)
 	if err != nil {
 		return nil, err
@@ -56,6 +59,11 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 			r.Lab = own.Lab
 		}
 	}
+	for _, place := range missing {
+		lost := &record.Part{Lost: true}
+		lost.Skip(allRecords, "there is no record from %s", layout.Describe(place))
+		parts = append(parts, lost)
+	}
 	slices.Sort(r.InMemory)
 	r.InMemory = slices.Compact(r.InMemory)
 	if r.Machines > 1 {
@@ -66,9 +74,6 @@ func Judge(sc *scenario.Scenario, records []*Record) (*Report, error) {
 		for _, failure := range own.Failures {
 			r.Fail(failure.Kind, failure.Detail)
 		}
-	}
-	if len(missing) > 0 {
-		r.Fail("records", fmt.Sprintf("there is no record from the machines in places %v", missing))
 	}
 	return r, nil
 }

@@ -13,8 +13,6 @@ type Override struct {
 	// Rate is the highest step of the load; the other steps keep their proportions.
 	Rate  float64
 	Reads *float64
-	// NoNetwork takes away the lab's delays, caps and losses.
-	NoNetwork bool
 }
 
 // Apply changes a scenario and checks it again. A duration that leaves an event out is an error.
@@ -33,9 +31,6 @@ func (o Override) Apply(s *Scenario) error {
 	}
 	if o.Reads != nil {
 		s.Reads.PerSecond = *o.Reads
-	}
-	if o.NoNetwork {
-		s.Network = Network{}
 	}
 	if peak := s.PeakRate(); o.Rate != 0 && peak > 0 {
 		s.Load.Rate = slices.Clone(s.Load.Rate)
