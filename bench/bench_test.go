@@ -47,11 +47,12 @@ func TestTheSearchBracketsEachSystemsLimitInTurn(t *testing.T) {
 
 func TestATrialIsSavedAsOneLine(t *testing.T) {
 	r := &report.Report{Voters: map[string]report.Resources{"a": {CPUSeconds: 1.5}, "b": {CPUSeconds: 2}}}
+	r.Notaries, r.Cores.WithheldPercent = map[string]report.Resources{"a-notary": {CPUSeconds: 0.5}}, 2.5
 	r.Submitted, r.Saved, r.SavedPerSecond, r.LongestGap = 1000, 990, 490, 81.26
 	r.Latency = report.Spread{P50: new(20.0), P99: new(30.0), P999: new(40.0)}
 	r.LatencyByRegion = map[string]report.Spread{"a": {P99: new(21.0)}, "b": {P99: new(22.0)}, "c": {P99: new(23.0)}}
 	r.Seconds = []report.Second{{Latency: report.Spread{P99: new(25.0)}}, {}}
-	const want = "baseline,failover,false,40000,1000,990,490,20,30,40,+Inf,21,22,23,81.3,3.5,25,+Inf\n"
+	const want = "baseline,failover,false,40000,1000,990,490,20,30,40,+Inf,21,22,23,81.3,3.5,0.5,2.5,25,+Inf\n"
 	if got := new(newTrial(baseline, failover, 40_000, r)).line(); got != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
@@ -61,7 +62,7 @@ func TestATrialIsSavedAsOneLine(t *testing.T) {
 }
 
 func TestABadLineIsRefused(t *testing.T) {
-	const numbers = "1,2,3,4,5,6,7,8,9,10,11,12"
+	const numbers = "1,2,3,4,5,6,7,8,9,10,11,12,0,0"
 	for _, line := range []string{
 		"etcd,steady,true," + numbers, "etcd,steady,true," + numbers + ",x", "etcd,steady,maybe," + numbers + ",13",
 		"other,steady,true," + numbers + ",13", "etcd,other,true," + numbers + ",13",
@@ -89,7 +90,8 @@ func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 		{steady, 40_000, new(30.0)}, {steady, 40_000, nil}, {steady, 40_000, new(20.0)},
 		{peak, 80_000, new(49.0)}, {peak, 90_000, new(49.0)}, {peak, 90_000, new(51.0)}, {peak, 90_000, new(48.0)}, {peak, 99_000, nil},
 	} {
-		r := &report.Report{OK: true}
+		r := &report.Report{OK: true, Voters: map[string]report.Resources{"a": {CPUSeconds: 6}}, Cores: report.Cores{WithheldPercent: 1.5}}
+		r.Seconds = make([]report.Second, 2)
 		r.Latency.P99 = each.p99
 		if err := new(newTrial("etcd", each.measure, each.rate, r)).save(dir); err != nil {
 			t.Fatal(err)
@@ -99,7 +101,7 @@ func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"| steady: p99, ms | 30.0 (never) |", "| failover: p99, ms | not run |", "ms | 90,000 (80,000) |"} {
+	for _, want := range []string{"| steady: p99, ms | 30.0 (never) |", "| steady: voters' cores | 3.0 (3.0) |", "| at that rate: % withheld by the host | 1.5 (1.5) |", "ms | 90,000 (80,000) |"} {
 		if got := table(trials); !strings.Contains(got, want) {
 			t.Errorf("the table lacks %q:\n%s", want, got)
 		}

@@ -12,7 +12,7 @@ import (
 	"tally/internal/testing/lab/scenario"
 )
 
-// The measures. All but the last two are the scenarios of those names.
+// The measures. All but the last four are the scenarios of those names.
 const (
 	steady   = "steady"
 	clean    = "clean-wan"
@@ -20,11 +20,15 @@ const (
 	lossier  = "lossier-wan"
 	failover = "failover"
 	busy     = "busy-host"
+	// alike is steady with what the peers have: three clients that batch, and no learners or reads.
+	alike = "like-for-like"
+	// withheld is that with a fifth of each processor taken away.
+	withheld = "withheld"
 	peak     = "peak"
 	flood    = "flood"
 )
 
-var measures = []string{steady, clean, lossy, lossier, failover, busy, peak, flood}
+var measures = []string{steady, alike, withheld, clean, lossy, lossier, failover, busy, peak, flood}
 
 // floodRate is more than any of the systems can save.
 const floodRate = 1_200_000
@@ -50,6 +54,12 @@ func checkMeasure(name string) error {
 func (b *bench) measure(ctx context.Context, measure string) error {
 	rates := b.rates
 	switch {
+	case measure == alike || measure == withheld:
+		sc, err := b.likeForLike(measure)
+		if err != nil {
+			return err
+		}
+		return b.takeTurns(ctx, sc)
 	case measure != peak && measure != flood:
 		sc, err := b.loadScenario(measure)
 		if err != nil {
@@ -84,6 +94,18 @@ func (b *bench) loadScenario(name string) (*scenario.Scenario, error) {
 	sc.Patience = cmp.Or(scenario.Duration(b.patience), sc.Patience)
 	if b.length > 0 && len(sc.Events) == 0 {
 		sc.Warmup, sc.Duration = shortWarmup, shortWarmup+scenario.Duration(b.length)
+	}
+	return sc, nil
+}
+
+func (b *bench) likeForLike(measure string) (*scenario.Scenario, error) {
+	sc, err := b.loadScenario(steady)
+	if err != nil {
+		return nil, err
+	}
+	sc.Name, sc.Load.Clients, sc.Learners, sc.Reads.PerSecond = measure, len(scenario.Regions), 0, 0
+	if measure == withheld {
+		sc.Events = []scenario.Event{{Do: scenario.Withhold, Percent: 20}}
 	}
 	return sc, nil
 }

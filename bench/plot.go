@@ -80,7 +80,8 @@ func draw(path, title, across string, curve func(system) plotter.XYs) error {
 		if err != nil {
 			return err
 		}
-		line.Color, marks.Color, marks.Shape, marks.Radius = plotutil.DarkColors[i], plotutil.DarkColors[i], plotutil.Shape(i), 2
+		color := plotutil.DarkColors[i%len(plotutil.DarkColors)]
+		line.Color, marks.Color, marks.Shape, marks.Radius = color, color, plotutil.Shape(i), 2
 		p.Add(line, marks)
 		p.Legend.Add(s.title, line, marks)
 		drawn = true

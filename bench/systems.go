@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -35,6 +36,9 @@ type system struct {
 // baseline is an older Tally, built and run from a checkout of its own.
 const baseline = "baseline"
 
+// withLedger ends the name of a library that has Tally's ledger as its state machine. Otherwise it has none.
+const withLedger = "+ledger"
+
 var systems = []system{
 	{name: "tally", title: "Tally", source: "tally/cmd/tally-lab", module: ".."},
 	{name: baseline, title: "Tally's baseline", source: "tally/cmd/tally-lab"},
@@ -42,6 +46,8 @@ var systems = []system{
 	{"nats", "NATS JetStream", "github.com/nats-io/nats-server/v2", ".", peer.JetStream, 5 * time.Millisecond},
 	{"raft", "hashicorp/raft", "tally/bench", ".", peer.Raft, 4 * time.Millisecond},
 	{"dragonboat", "Dragonboat", "tally/bench", ".", peer.Dragonboat, time.Millisecond},
+	{"raft" + withLedger, "hashicorp/raft with the ledger", "tally/bench", ".", peer.Raft, 4 * time.Millisecond},
+	{"dragonboat" + withLedger, "Dragonboat with the ledger", "tally/bench", ".", peer.Dragonboat, time.Millisecond},
 }
 
 func systemNamed(name string) (system, bool) {
@@ -51,7 +57,7 @@ func systemNamed(name string) (system, bool) {
 
 func checkSystem(name string) error {
 	if _, known := systemNamed(name); !known {
-		return fmt.Errorf("unknown system %q: use tally, baseline, etcd, nats, raft or dragonboat", name)
+		return fmt.Errorf("unknown system %q: use tally, baseline, etcd, nats, raft, dragonboat, raft+ledger or dragonboat+ledger", name)
 	}
 	return nil
 }
@@ -81,14 +87,18 @@ func (b *bench) run(ctx context.Context, name string, sc *scenario.Scenario) (*r
 		return nil, err
 	}
 	defer process.Unconfine()
-	return peer.Run(ctx, s.peer(binary), sc, peer.Options{Dir: dir, Batch: cmp.Or(b.batch, s.batch), MemoryCap: b.memoryGiB << 30, Processors: processors.Regions})
+	options := peer.Options{Dir: dir, Batch: cmp.Or(b.batch, s.batch), MemoryCap: b.memoryGiB << 30, Processors: processors.Regions}
+	if strings.HasSuffix(name, withLedger) {
+		options.Accounts = sc.Load.Accounts
+	}
+	return peer.Run(ctx, s.peer(binary), sc, options)
 }
 
 func (b *bench) build(ctx context.Context, s system) (string, error) {
 	if s.name == "etcd" && b.etcd != "" {
 		return b.etcd, nil
 	}
-	binary, err := filepath.Abs(filepath.Join(cmp.Or(b.programs, b.dir), s.name+"-"+path.Base(s.source)))
+	binary, err := filepath.Abs(filepath.Join(cmp.Or(b.programs, b.dir), strings.TrimSuffix(s.name, withLedger)+"-"+path.Base(s.source)))
 	if _, missing := os.Stat(binary); err != nil || missing == nil {
 		return binary, err
 	}

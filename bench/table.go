@@ -8,43 +8,63 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+
+	"tally/internal/testing/lab/scenario"
 )
 
 // figure is one row of the table: a number that each trial of a measure gives.
 type figure struct {
-	title, measure string
-	of             func(trial) float64
+	title string
+	of    func(trial) float64
 }
 
-var figures = []figure{
-	{"p50, ms", steady, func(t trial) float64 { return t.p50 }},
-	{"p99, ms", steady, func(t trial) float64 { return t.p99 }},
-	{"p99 in a, ms", steady, func(t trial) float64 { return t.regionP99[0] }},
-	{"p99 in b, ms", steady, func(t trial) float64 { return t.regionP99[1] }},
-	{"p99 in c, ms", steady, func(t trial) float64 { return t.regionP99[2] }},
-	{"p99.9, ms", steady, func(t trial) float64 { return t.p999 }},
-	{"CPU s per 100,000", steady, func(t trial) float64 { return t.cpuSeconds / t.saved * 100_000 }},
-	{"p99, ms", clean, func(t trial) float64 { return t.p99 }},
-	{"p99, ms", lossy, func(t trial) float64 { return t.p99 }},
-	{"p99, ms", lossier, func(t trial) float64 { return t.p99 }},
-	{"p99, ms", busy, func(t trial) float64 { return t.p99 }},
-	{"saved a second", flood, func(t trial) float64 { return t.savedPerSecond }},
-	{"longest gap, ms", failover, func(t trial) float64 { return t.longestGap }},
-	{"p99, ms", failover, func(t trial) float64 { return t.p99 }},
-	{"slowest command, ms", failover, func(t trial) float64 { return t.slowest }},
+var (
+	p50, p99 = func(t trial) float64 { return t.p50 }, func(t trial) float64 { return t.p99 }
+	// Each measure's figures are followed by what its trials cost, and what the host withheld meanwhile.
+	costs = []figure{
+		{title: "voters' cores", of: func(t trial) float64 { return t.cpuSeconds / float64(len(t.secondP99)) }},
+		{title: "notaries' cores", of: func(t trial) float64 { return t.notarySeconds / float64(len(t.secondP99)) }},
+		{title: "% withheld by the host", of: func(t trial) float64 { return t.withheld }},
+	}
+)
+
+const savedRate = "saved a second"
+
+// figuresOf lists the rows of a measure.
+func figuresOf(measure string) []figure {
+	figures := []figure{{"p99, ms", p99}}
+	switch measure {
+	case steady, alike:
+		figures = []figure{{"p50, ms", p50}, {"p99, ms", p99}}
+		for i, region := range scenario.Regions {
+			figures = append(figures, figure{fmt.Sprintf("p99 in %s, ms", region), func(t trial) float64 { return t.regionP99[i] }})
+		}
+		figures = append(figures, figure{"p99.9, ms", func(t trial) float64 { return t.p999 }},
+			figure{"CPU s per 100,000", func(t trial) float64 { return t.cpuSeconds / t.saved * 100_000 }})
+	case withheld:
+		figures = []figure{{"p50, ms", p50}, {"p99, ms", p99}}
+	case flood:
+		figures = []figure{{savedRate, func(t trial) float64 { return t.savedPerSecond }}}
+	case failover:
+		figures = append(figures, figure{"longest gap, ms", func(t trial) float64 { return t.longestGap }},
+			figure{"slowest command, ms", func(t trial) float64 { return t.slowest }})
+	}
+	return append(figures, costs...)
 }
 
 func matching(trials []trial, system, measure string) []trial {
 	return slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return t.system != system || t.measure != measure })
 }
 
-// values gives a system's figures, best first.
-func (f figure) values(trials []trial, system string) (values []float64) {
-	for _, t := range matching(trials, system, f.measure) {
-		values = append(values, f.of(t))
+// values gives the figures of some trials, best first.
+func (f figure) values(trials []trial) (values []float64) {
+	for _, t := range trials {
+		if value := f.of(t); !math.IsNaN(value) {
+			values = append(values, value)
+		}
 	}
 	slices.Sort(values)
-	if f.measure == flood {
+	if f.title == savedRate {
 		slices.Reverse(values) // only here is more better
 	}
 	return values
@@ -70,8 +90,8 @@ func highestHeld(trials []trial, system string) (most, all float64) {
 }
 
 // cell gives the median trial, and the worst in brackets.
-func (f figure) cell(trials []trial, system string) string {
-	values := f.values(trials, system)
+func (f figure) cell(trials []trial) string {
+	values := f.values(trials)
 	if len(values) == 0 {
 		return "not run"
 	}
@@ -118,10 +138,24 @@ func table(trials []trial) string {
 	}
 	row("median (worst)", func(s system) string { return s.title })
 	row("---", func(system) string { return "---" })
-	for _, f := range figures {
-		row(f.measure+": "+f.title, func(s system) string { return f.cell(trials, s.name) })
+	for _, measure := range measures {
+		of := slices.DeleteFunc(slices.Clone(trials), func(t trial) bool { return t.measure != measure })
+		if len(of) == 0 {
+			continue
+		}
+		title := measure
+		if measure == peak {
+			row(fmt.Sprintf("highest rate with p99 under %d ms", latencyBudget), func(s system) string { return rateCell(trials, s.name) })
+			title = "at that rate"
+			of = slices.DeleteFunc(of, func(t trial) bool {
+				most, _ := highestHeld(trials, t.system)
+				return t.rate != most
+			})
+		}
+		for _, f := range figuresOf(measure) {
+			row(title+": "+f.title, func(s system) string { return f.cell(matching(of, s.name, measure)) })
+		}
 	}
-	row(fmt.Sprintf("highest rate with p99 under %d ms", latencyBudget), func(s system) string { return rateCell(trials, s.name) })
 	for _, t := range trials {
 		if !t.ok {
 			fmt.Fprintf(&text, "\nA %s trial of %s at %.0f/s failed the lab's checks.\n", t.measure, t.system, t.rate)

@@ -17,7 +17,7 @@ import (
 const (
 	trialsFile = "trials.csv"
 	// trialsHeader is a comment, so that files of trials can be joined with cat.
-	trialsHeader = "# system,measure,checks held,rate,submitted,saved,saved a second,p50,p99,p99.9,slowest,p99 in a,p99 in b,p99 in c,longest gap,CPU s,p99 of each second...\n"
+	trialsHeader = "# system,measure,checks held,rate,submitted,saved,saved a second,p50,p99,p99.9,slowest,p99 in a,p99 in b,p99 in c,longest gap,CPU s,notaries' CPU s,% withheld by the host,p99 of each second...\n"
 )
 
 // trial is one run of one system, which is saved as one line. Times are in milliseconds,
@@ -31,20 +31,25 @@ type trial struct {
 	slowest                float64
 	regionP99              [len(scenario.Regions)]float64
 	longestGap, cpuSeconds float64
-	secondP99              []float64
+	// These two are NaN in trials that did not measure them.
+	notarySeconds, withheld float64
+	secondP99               []float64
 }
 
 func newTrial(system, measure string, rate float64, r *report.Report) trial {
 	t := trial{
 		system: system, measure: measure, ok: r.OK, rate: rate, submitted: float64(r.Submitted), saved: float64(r.Saved),
 		p50: orNever(r.Latency.P50), p99: orNever(r.Latency.P99), p999: orNever(r.Latency.P999), slowest: orNever(r.Latency.Max),
-		savedPerSecond: r.SavedPerSecond, longestGap: r.LongestGap,
+		savedPerSecond: r.SavedPerSecond, longestGap: r.LongestGap, withheld: r.Cores.WithheldPercent,
 	}
 	for i, region := range scenario.Regions {
 		t.regionP99[i] = orNever(r.LatencyByRegion[string(region)].P99)
 	}
 	for _, voter := range r.Voters {
 		t.cpuSeconds += voter.CPUSeconds
+	}
+	for _, notary := range r.Notaries {
+		t.notarySeconds += notary.CPUSeconds
 	}
 	for _, second := range r.Seconds {
 		t.secondP99 = append(t.secondP99, orNever(second.Latency.P99))
@@ -65,7 +70,7 @@ func (t *trial) held() bool { return t.ok && t.p99 < latencyBudget }
 func (t *trial) numbers() []*float64 {
 	all := []*float64{
 		&t.rate, &t.submitted, &t.saved, &t.savedPerSecond, &t.p50, &t.p99, &t.p999, &t.slowest,
-		&t.regionP99[0], &t.regionP99[1], &t.regionP99[2], &t.longestGap, &t.cpuSeconds,
+		&t.regionP99[0], &t.regionP99[1], &t.regionP99[2], &t.longestGap, &t.cpuSeconds, &t.notarySeconds, &t.withheld,
 	}
 	for i := range t.secondP99 {
 		all = append(all, &t.secondP99[i])

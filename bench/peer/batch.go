@@ -66,7 +66,7 @@ func (b *batcher) add(offer load.Offer, done func(record.Answer)) {
 		done(record.Answer{})
 		return
 	}
-	b.data = append(append(append(b.data, offer.ID[:]...), offer.Command...), offer.Attachment...)
+	b.data = appendOffer(b.data, offer)
 	if b.done = append(b.done, done); len(b.data) >= maxBatch {
 		b.flush()
 	}

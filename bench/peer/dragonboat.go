@@ -21,23 +21,23 @@ const (
 	replicaInA     = 1
 )
 
-// Dragonboat proposes each batch as one entry of one shard, on the Tan log, with no state machine.
+// Dragonboat proposes each batch as one entry of one shard, on the Tan log.
 // The given program must serve Nodes.
 func Dragonboat(binary string) System { return &library{binary: binary, verb: dragonboatNode} }
 
-// noState is a state machine that does nothing.
-type noState struct{}
+type dragonboatState struct{ books *books }
 
-func (noState) Update(statemachine.Entry) (statemachine.Result, error) {
+func (s dragonboatState) Update(entry statemachine.Entry) (statemachine.Result, error) {
+	s.books.apply(entry.Cmd)
 	return statemachine.Result{}, nil
 }
-func (noState) Lookup(any) (any, error) { return nil, nil }
-func (noState) Close() error            { return nil }
-func (noState) SaveSnapshot(io.Writer, statemachine.ISnapshotFileCollection, <-chan struct{}) error {
+func (dragonboatState) Lookup(any) (any, error) { return nil, nil }
+func (dragonboatState) Close() error            { return nil }
+func (dragonboatState) SaveSnapshot(io.Writer, statemachine.ISnapshotFileCollection, <-chan struct{}) error {
 	return errNoSnapshots
 }
 
-func (noState) RecoverFromSnapshot(io.Reader, []statemachine.SnapshotFile, <-chan struct{}) error {
+func (dragonboatState) RecoverFromSnapshot(io.Reader, []statemachine.SnapshotFile, <-chan struct{}) error {
 	return errNoSnapshots
 }
 
@@ -90,7 +90,7 @@ func openDragonboat(p place) (appendLog, error) {
 	if err != nil {
 		return nil, err
 	}
-	create := func(uint64, uint64) statemachine.IStateMachine { return noState{} }
+	create := func(uint64, uint64) statemachine.IStateMachine { return dragonboatState{p.books} }
 	// It has no default timing, so it gets etcd's: a heartbeat every 100 ms, and an election after a second.
 	timing := config.Config{ShardID: shard, ReplicaID: replica, ElectionRTT: 33, HeartbeatRTT: 3, CheckQuorum: true}
 	return &dragonboatLog{host, replica}, host.StartReplica(members, false, create, timing)

@@ -17,6 +17,7 @@ type place struct {
 	node    int
 	dir     string
 	members []string
+	books   *books
 }
 
 // appendLog is a node's service. Append answers once the batch is committed.
@@ -29,18 +30,22 @@ var errNoSnapshots = errors.New("snapshots are off")
 // serving runs one node until the process is killed.
 func serving(open func(place) (appendLog, error)) func([]string) error {
 	return func(args []string) error {
-		if len(args) != 3+regions {
-			return errors.New("a node needs its number, its folder, its clients' address and the members' addresses")
+		if len(args) != 4+regions {
+			return errors.New("a node needs its number, its folder, its ledger's accounts, its clients' address and the members' addresses")
 		}
 		node, err := strconv.Atoi(args[0])
 		if err != nil {
 			return err
 		}
-		log, err := open(place{node, args[1], args[3:]})
+		accounts, err := strconv.ParseUint(args[2], 10, 64)
 		if err != nil {
 			return err
 		}
-		listener, err := net.Listen("tcp", args[2])
+		log, err := open(place{node, args[1], args[4:], openBooks(accounts)})
+		if err != nil {
+			return err
+		}
+		listener, err := net.Listen("tcp", args[3])
 		if err == nil {
 			err = rpc.RegisterName("Log", log)
 		}
@@ -67,7 +72,7 @@ type libraryConn struct {
 func (r *library) prefers(_, current int) int { return current }
 
 func (r *library) command(c *cluster, node int) ([]string, error) {
-	argv := []string{r.binary, r.verb, strconv.Itoa(node), c.path(node, "data"), c.nodes[node].api.Address}
+	argv := []string{r.binary, r.verb, strconv.Itoa(node), c.path(node, "data"), strconv.Itoa(c.options.Accounts), c.nodes[node].api.Address}
 	for i := range c.nodes {
 		argv = append(argv, c.nodes[i].link.Address)
 	}

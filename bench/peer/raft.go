@@ -15,14 +15,21 @@ import (
 
 const raftNode = "raft-node"
 
-// Raft applies each batch as one entry of hashicorp/raft on raft-wal, with no state machine.
+// Raft applies each batch as one entry of hashicorp/raft on raft-wal.
 // The given program must serve Nodes.
 func Raft(binary string) System { return &library{binary: binary, verb: raftNode} }
 
-// raftLog is a node's service and its state machine, which does nothing: the log is the product.
-type raftLog struct{ node *raft.Raft }
+// raftLog is a node's service and its state machine.
+type raftLog struct {
+	node  *raft.Raft
+	books *books
+}
 
-func (*raftLog) Apply(*raft.Log) any                 { return nil }
+func (l *raftLog) Apply(entry *raft.Log) any {
+	l.books.apply(entry.Data)
+	return nil
+}
+
 func (*raftLog) Snapshot() (raft.FSMSnapshot, error) { return nil, errNoSnapshots }
 func (*raftLog) Restore(io.ReadCloser) error         { return errNoSnapshots }
 
@@ -52,9 +59,9 @@ func openRaft(p place) (appendLog, error) {
 	config := raft.DefaultConfig()
 	config.LocalID, config.LogLevel = raft.ServerID(strconv.Itoa(p.node)), "warn"
 	config.MaxAppendEntries, config.BatchApplyCh, config.SnapshotThreshold = 1024, true, 1<<62
-	node, err := raft.NewRaft(config, &raftLog{}, log, log, raft.NewDiscardSnapshotStore(), transport)
+	node, err := raft.NewRaft(config, &raftLog{books: p.books}, log, log, raft.NewDiscardSnapshotStore(), transport)
 	if err != nil || p.node != 0 {
-		return &raftLog{node}, err
+		return &raftLog{node: node}, err
 	}
 	// Only node a is told the members, so it wins the first election.
 	var members raft.Configuration
@@ -64,5 +71,5 @@ func openRaft(p place) (appendLog, error) {
 	if err := node.BootstrapCluster(members).Error(); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
 		return nil, err
 	}
-	return &raftLog{node}, nil
+	return &raftLog{node: node}, nil
 }

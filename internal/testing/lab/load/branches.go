@@ -36,16 +36,19 @@ func (s *sender) sender(account uint64) int {
 
 // opens lists the commands that open and fund the accounts.
 func (w *Workload) opens() (opens []ledger.Open) {
-	add := func(first, end uint64, owner string) {
-		for ; first < end; first += ledger.MaxOpen {
-			opens = append(opens, ledger.Open{Account: first, Count: uint32(min(ledger.MaxOpen, end-first)), Owner: owner, Amount: funds, From: w.issuing()})
-		}
-	}
 	if len(w.config.Branches) == 0 {
-		add(0, w.issuing(), "")
+		return Opens(0, w.issuing(), w.issuing(), "")
 	}
 	for i, owner := range w.config.Branches {
-		add(w.sc.FirstAccount(i), w.sc.FirstAccount(i+1), owner)
+		opens = append(opens, Opens(w.sc.FirstAccount(i), w.sc.FirstAccount(i+1), w.issuing(), owner)...)
+	}
+	return opens
+}
+
+// Opens lists the commands that open a range of accounts for an owner, and fund them for the load.
+func Opens(first, end, issuing uint64, owner string) (opens []ledger.Open) {
+	for ; first < end; first += ledger.MaxOpen {
+		opens = append(opens, ledger.Open{Account: first, Count: uint32(min(ledger.MaxOpen, end-first)), Owner: owner, Amount: funds, From: issuing})
 	}
 	return opens
 }

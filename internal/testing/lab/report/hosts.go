@@ -52,7 +52,8 @@ type Cores struct {
 	WithheldPercent float64 `json:"withheld_percent"`
 }
 
-func coresOf(usage Usage, length time.Duration) Cores {
+// CoresOf spreads what was used over the length of the load.
+func CoresOf(usage Usage, length time.Duration) Cores {
 	cores := func(nodes []Resources) (sum float64) {
 		for _, node := range nodes {
 			sum += node.CPUSeconds / length.Seconds()

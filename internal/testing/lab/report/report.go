@@ -168,7 +168,7 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	r.ReadLatency, r.OwnWriteLatency, r.ConfirmWait = SpreadOf(readLatency), SpreadOf(ownWrite), SpreadOf(confirmWait)
 	staleness, bySecond := lags.staleness(sc.Warmup.D(), events)
 	r.Staleness, r.Laggards = SpreadOf(staleness), lags.laggards(sc.Warmup.D())
-	r.Cores, r.Hosts = coresOf(usage, sc.Duration.D()), summariseHosts(usage.Hosts)
+	r.Cores, r.Hosts = CoresOf(usage, sc.Duration.D()), summariseHosts(usage.Hosts)
 	r.ByWithheld = lags.byWithheld(r.Hosts, sc.Warmup.D(), events)
 	_, unexcused := lags.staleness(0, nil)
 	for i := range r.Seconds {

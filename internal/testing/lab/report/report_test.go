@@ -163,7 +163,7 @@ func TestLearnersAreGroupedByWhatTheirHostsWithheld(t *testing.T) {
 	if len(bands) != 2 || *bands[0].Staleness.Max != 5 || bands[0].NeverLevel != 0 || bands[1].From != 30 || bands[1].Learners != 1 || bands[1].NeverLevel != 1 {
 		t.Errorf("the bands are %+v", bands)
 	}
-	if c := coresOf(usage, 2*time.Second); c.EachLearner != 0.75 || math.Round(c.WithheldPercent) != 31 || math.Abs(c.Withheld-1.85) > 0.02 {
+	if c := CoresOf(usage, 2*time.Second); c.EachLearner != 0.75 || math.Round(c.WithheldPercent) != 31 || math.Abs(c.Withheld-1.85) > 0.02 {
 		t.Errorf("the cores are %+v", c)
 	}
 }
