@@ -1,4 +1,4 @@
-// Package server runs a Tally voter or learner with a state machine of your own.
+// Package server runs a Tally node with a state machine of your own.
 //
 // Make the cluster with "tally init --machine NAME", then run your program in place of "tally voter" and
 // "tally learner". Every other command of tally works as usual, except those of the ledger.
@@ -23,7 +23,7 @@ type Settings = config.Node
 // ReadSettings reads a node.json file, or the one in a node's folder.
 func ReadSettings(path string) (Settings, error) { return config.ReadNode(path) }
 
-// Config describes one node. Its credential's role makes it a voter or a learner.
+// Config describes one node. Its credential's role makes it a voter, a notary or a learner.
 type Config struct {
 	Settings Settings
 	// MachineName must equal the name in the genesis file, so that no node applies the log with the wrong machine.

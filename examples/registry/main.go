@@ -1,7 +1,7 @@
 // Registry is an example of a state machine of one's own: a record of who holds each asset.
 // It uses only Tally's public packages, and docs/state-machines.md walks through it.
 //
-//	registry serve NODE          run the voter or learner in a node's folder
+//	registry serve NODE          run the voter, notary or learner in a node's folder
 //	registry give USER ASSET TO  register an asset or hand it on, as the user in a folder
 //	registry holder USER ASSET   say who holds an asset
 package main

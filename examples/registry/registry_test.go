@@ -86,18 +86,18 @@ func serve(t *testing.T, program, dir string) {
 
 func TestRegistryRunsFromAModuleOutsideTheCheckout(t *testing.T) {
 	program, dir, host := buildOutside(t), t.TempDir(), testcluster.Loopback()
-	plan := site.Plan{Machine: "registry", Clients: []string{"ann", "bob"}}
+	plan := site.Plan{Machine: "registry", Clients: []string{"ann", "bob"}, Notaries: site.Notaries{}}
 	for i, name := range []string{"a", "b", "c"} {
 		plan.Voters = append(plan.Voters, site.Node{Name: name, Address: fmt.Sprintf("%s:%d", host, 17400+i)})
+		plan.Notaries[name] = fmt.Sprintf("%s:%d", host, 17410+i)
 	}
-	genesis, err := site.Init(dir, plan)
+	_, err := site.Init(dir, plan)
 	must(t, err)
 	for _, voter := range plan.Voters {
-		useOwnMarks(t, site.NodeDir(dir, voter.Name))
-	}
-	must(t, site.LeaveFirstMarks(dir, genesis))
-	for _, voter := range plan.Voters {
-		serve(t, program, site.NodeDir(dir, voter.Name))
+		for _, name := range []string{voter.Name, site.NotaryName(voter.Name)} {
+			useOwnMarks(t, site.NodeDir(dir, name))
+			serve(t, program, site.NodeDir(dir, name))
+		}
 	}
 	for _, step := range []struct {
 		line, want string

@@ -120,20 +120,3 @@ func (s *session) settleHome(ctx context.Context) error {
 	v.home.elsewhere.Store(false)
 	return nil
 }
-
-// LeaveFirstMark proves a voter of a cluster that has just been made, and that will run on this host.
-func LeaveFirstMark(dataDir, markDir string, genesis verify.Genesis, seat verify.Seat) (err error) {
-	m, err := openMark(markDir, genesis.ID(), seat.Identity)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, m.Close()) }()
-	here, err := hereFor(m)
-	if err != nil {
-		return err
-	}
-	if err := writeHome(disk.OS{}, filepath.Join(dataDir, homeFile), genesis.ID(), here); err != nil {
-		return err
-	}
-	return m.Write(rollback.FirstMark(seat.Key).Encode())
-}

@@ -1,6 +1,6 @@
 // Package servertest runs a real cluster inside a test, with a state machine of your own.
 //
-// Three voters, a, b and c, and any learners run in the test's process, with TLS, sockets on the loopback
+// Three voters, a, b and c, their notaries and any learners run in the test's process, with TLS, sockets on the loopback
 // network, and folders that the test removes. It needs Linux, as nodes do.
 package servertest
 
@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ type Cluster struct {
 	program  cli.Program
 	dir      string
 	nodes    map[string]*node
-	names    []string
+	names    []string // of the voters and learners
 	operator *operator.Operator
 }
 
@@ -59,11 +60,9 @@ func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := &Cluster{t: t, program: cli.Program{MachineName: options.MachineName, Machine: options.Machine}, dir: t.TempDir(), nodes: map[string]*node{}}
 	c.layOut(options)
-	for _, name := range c.names {
+	for name := range c.nodes {
 		c.launch(name, options.Machine)
 	}
-	_, err := c.operator.Resume(c.context(), operator.Resumption{Folder: operator.Folder(c.UserDir(site.Admin)), FirstStart: true})
-	c.must(err)
 	for _, name := range c.names {
 		c.AwaitReady(name)
 	}
@@ -81,6 +80,12 @@ func (c *Cluster) layOut(options Options) {
 	for i := range options.Learners {
 		plan.Learners = append(plan.Learners, add(fmt.Sprintf("learner-%d", i+1)))
 	}
+	all := slices.Clone(c.names)
+	plan.Notaries = site.Notaries{}
+	for _, voter := range plan.Voters {
+		all = append(all, site.NotaryName(voter.Name))
+		plan.Notaries[voter.Name] = fmt.Sprintf("%s:%d", host, 17400+len(all))
+	}
 	_, err := site.Init(c.dir, plan)
 	c.must(err)
 	marks, err := os.MkdirTemp("/dev/shm", "tally-test-")
@@ -90,12 +95,12 @@ func (c *Cluster) layOut(options Options) {
 	c.operator = operator.New(admin.Transport(nil), admin.Genesis, settings.Voters, settings.Learners)
 	c.t.Cleanup(func() {
 		c.operator.Close()
-		for _, name := range c.names {
+		for _, name := range all {
 			c.Stop(name)
 		}
 		_ = os.RemoveAll(marks)
 	})
-	for _, name := range c.names {
+	for _, name := range all {
 		n := new(node)
 		n.settings, err = server.ReadSettings(c.NodeDir(name))
 		c.must(err)
@@ -116,7 +121,7 @@ func (c *Cluster) context() context.Context {
 	return ctx
 }
 
-// Nodes lists the nodes' names, the voters' first.
+// Nodes lists the names of the voters, and then of the learners. The notaries run no state machine, and are left out.
 func (c *Cluster) Nodes() []string { return append([]string(nil), c.names...) }
 
 // Address is where a node is reached.

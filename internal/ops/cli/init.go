@@ -15,14 +15,14 @@ func (a *app) initCommand() *cobra.Command {
 	var voters, learners, notaries []string
 	var rate int
 	command := &cobra.Command{
-		Use:   "init DIR --voter NAME=HOST:PORT (three times)",
+		Use:   "init DIR --voter NAME=HOST:PORT --notary NAME=HOST:PORT (three of each)",
 		Short: "Make a new cluster's genesis file and credentials",
 		Long: `Make a new cluster's genesis file, its certificate authority, and one folder for each node and user.
 Copy DIR/nodes/NAME to that node's host. Keep DIR/authority.json to yourself: it issues credentials.
 
 Give each voter a notary: a small process on another host in its region, which remembers how far that voter has voted.
 Then no restored disk or snapshot can fork the log, and it goes on by itself after a power cut.
-Only a cluster whose voters are all on loopback addresses may go without.`,
+On loopback addresses, a notary needs only a port of its own.`,
 		Example: `  tally init bank --voter a=fra.example:7400 --voter b=par.example:7400 --voter c=mil.example:7400 \
     --notary a=fra-2.example:7400 --notary b=par-2.example:7400 --notary c=mil-2.example:7400 \
     --learner branch-1=branch-1.example:7400 --client alice`,
@@ -52,6 +52,7 @@ Only a cluster whose voters are all on loopback addresses may go without.`,
 	flags.StringVar(&plan.Machine, "machine", a.program.MachineName, "the state machine's name, for servers that you build yourself")
 	flags.DurationVar(&plan.Horizon, "horizon", site.DefaultHorizon, "how long a resent command is still recognized; it cannot be changed")
 	flags.IntVar(&rate, "rate", targetRate, "the most commands a second that --horizon must allow for")
+	bindLabPlan(flags, &plan)
 	_ = command.MarkFlagRequired("voter")
 	return command
 }
@@ -73,24 +74,17 @@ func (a *app) initialize(dir string, plan site.Plan) error {
 	if err != nil {
 		return err
 	}
-	// Folders that can only run on this host cannot be deployed twice. Without marks or notaries the first start takes tally resume.
-	marked := !site.NeedNotaries(plan.Voters) && site.LeaveFirstMarks(dir, genesis) == nil
 	admin := site.UserDir(dir, site.Admin)
 	return a.print(map[string]any{"cluster": genesis.ID(), "dir": dir, "connection": admin}, func(w io.Writer) {
 		fmt.Fprintf(w, "Made cluster %s in %s.\n\nMove each node's folder to its host and start it there.\n", genesis.ID(), plain(dir))
 		for _, node := range plan.Voters {
-			if plan.Notaries[node.Name] != "" {
-				fmt.Fprintf(w, "  tally notary --config %s\n", plain(site.NodeDir(dir, site.NotaryName(node.Name))))
-			}
+			fmt.Fprintf(w, "  tally notary --config %s\n", plain(site.NodeDir(dir, site.NotaryName(node.Name))))
 			fmt.Fprintf(w, "  tally voter --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
 		for _, node := range plan.Learners {
 			fmt.Fprintf(w, "  tally learner --config %s\n", plain(site.NodeDir(dir, node.Name)))
 		}
 		fmt.Fprintf(w, "\nThen:\n  tally use %s\n", plain(admin))
-		if !marked && len(plan.Notaries) == 0 {
-			fmt.Fprintln(w, "  tally resume --never-restored    # your word that each voter's folder has been started on one host only")
-		}
 		fmt.Fprintln(w, "  tally status")
 	})
 }

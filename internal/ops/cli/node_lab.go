@@ -16,6 +16,7 @@ import (
 
 	"tally/internal/feed/mesh"
 	"tally/internal/node"
+	"tally/internal/ops/site"
 	"tally/internal/testing/lab/tracedisk"
 )
 
@@ -32,6 +33,11 @@ func (s *labSwitches) bind(flags *pflag.FlagSet) {
 	flags.StringVar(&s.disk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
 	flags.StringVar(&s.lie, "lab-lie", "", "from each SIGUSR2, spoil what is relayed if this file holds a seed")
 	flags.StringVar(&s.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
+}
+
+// bindLabPlan lets the checker make a cluster without notaries. Users have such clusters only from earlier releases.
+func bindLabPlan(flags *pflag.FlagSet, plan *site.Plan) {
+	flags.BoolVar(&plan.NoNotaries, "no-notaries", false, "make a cluster without notaries, as earlier releases could")
 }
 
 func (s *labSwitches) apply(c *node.Config) (err error) {

@@ -27,7 +27,7 @@ func (a *app) resumeCommand() *cobra.Command {
 	var notaries []string
 	command := &cobra.Command{
 		Use:   "resume --never-restored",
-		Short: "Let the log go on after a first start, or after two or three voters were rebooted together",
+		Short: "Let the log go on when notaries cannot vouch for the voters' disks",
 		Long: `A voter cannot tell a reboot from a disk that was rolled back, so two proven voters must readmit it. When there
 are not two, new commands wait for this command. It takes your word that two of the voters' disks are current:
 since its key was listed, neither has been restored or copied back, and no copy of it has run.

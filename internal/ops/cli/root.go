@@ -177,72 +177,18 @@ Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 	flags.StringVar(&a.connectionPath, "connection", "", "connection settings: a connection.json or its folder (default $"+connectionVariable+", then what tally use saved)")
 	flags.DurationVar(&a.timeout, "timeout", 10*time.Second, "how long to wait for the cluster to answer")
 
-	group := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
-		for _, command := range commands {
-			command.GroupID = title
-			root.AddCommand(command)
-		}
-	}
-	group("Run",
-		a.devCommand(),
-		a.voterCommand(),
-		a.learnerCommand(),
-		a.notaryCommand(),
-		a.branchCommand(),
+	root.AddCommand(
+		a.devCommand(), a.voterCommand(), a.learnerCommand(), a.notaryCommand(), a.branchCommand(),
+		a.initCommand(), a.credentialsCommand(), a.enrolCommand(), a.useCommand(),
+		a.openCommand(), a.transferCommand(), a.submitCommand(), a.bulkCommand(), a.batchCommand(), a.idCommand(),
+		a.balanceCommand(), a.accountsCommand(), a.historyCommand(), a.statementCommand(), a.followCommand(), a.findCommand(),
+		a.entryCommand(), a.lookupCommand(), a.queryCommand(), a.tailCommand(), a.proveCommand(), a.verifyCommand(),
+		a.statusCommand(), a.healthCommand(), a.profileCommand(), a.benchCommand(), a.replaceCommand(), a.releaseCommand(),
+		a.upgradeCommand(), a.boundsCommand(), a.stateCommand(), a.successorCommand(), a.evidenceCommand(), a.moveCommand(),
+		a.forgetCommand(), a.resumeCommand(), a.backupCommand(), a.restoreCommand(), a.archiveCommand(), a.auditCommand(), a.exportCommand(),
 	)
-	group("Set up",
-		a.initCommand(),
-		a.credentialsCommand(),
-		a.enrolCommand(),
-		a.useCommand(),
-	)
-	group("Submit",
-		a.openCommand(),
-		a.transferCommand(),
-		a.submitCommand(),
-		a.bulkCommand(),
-		a.batchCommand(),
-		a.idCommand(),
-	)
-	group("Settle", a.settleCommands()...)
-	group("Read and prove",
-		a.balanceCommand(),
-		a.accountsCommand(),
-		a.historyCommand(),
-		a.statementCommand(),
-		a.followCommand(),
-		a.findCommand(),
-		a.entryCommand(),
-		a.lookupCommand(),
-		a.queryCommand(),
-		a.tailCommand(),
-		a.proveCommand(),
-		a.verifyCommand(),
-	)
-	group("Operate",
-		a.statusCommand(),
-		a.healthCommand(),
-		a.profileCommand(),
-		a.benchCommand(),
-		a.replaceCommand(),
-		a.releaseCommand(),
-		a.upgradeCommand(),
-		a.boundsCommand(),
-		a.stateCommand(),
-		a.successorCommand(),
-		a.evidenceCommand(),
-		a.moveCommand(),
-		a.forgetCommand(),
-		a.resumeCommand(),
-		a.backupCommand(),
-		a.restoreCommand(),
-		a.archiveCommand(),
-	)
-	group("Audit",
-		a.auditCommand(),
-		a.exportCommand(),
-	)
+	root.AddCommand(a.settleCommands()...)
+	groupCommands(root)
 	return root
 }
 

@@ -68,6 +68,7 @@ func TestMistakesOnTheCommandLineAreExplained(t *testing.T) {
 		{"voter", exitUsage, `"config" not set`},
 		{"init x --voter h:1", exitUsage, "NAME=HOST:PORT"},
 		{"init x --voter a=h:1,b=h:2,c=h:3", exitUsage, "each voter needs a notary"},
+		{"init x --voter a=127.0.0.1:1,b=127.0.0.1:2,c=127.0.0.1:3", exitUsage, "each voter needs a notary"},
 		{"init x --voter a=h:1,b=h:2,c=h:3 --notary a=n:1", exitFailed, "voter b has no notary"},
 		{"init x --voter a=h:1,b=h:2,c=h:3 --notary a=n:1,b=n:2,d=n:3", exitFailed, "no new voter has that name"},
 		{"init x --voter a=h:1,b=h:2,c=h:3 --notary a=n:1,b=n:1,c=n:3", exitUsage, "each needs its own"},

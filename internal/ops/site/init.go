@@ -34,13 +34,15 @@ type Node struct{ Name, Address string }
 // Plan describes a new cluster.
 type Plan struct {
 	Voters   []Node   // exactly three
-	Notaries Notaries // none, or one for each voter
+	Notaries Notaries // one for each voter
 	Learners []Node
 	Clients  []string
 	Machine  string        // the state machine's name; default the ledger
 	Issuer   string        // whom the state machine trusts from the start; default Admin
 	Horizon  time.Duration // how long command ids are remembered; default DefaultHorizon
 	Nonce    verify.Hash   // which says under what rules the cluster is born; default a new one, for the newest
+	// NoNotaries is for tests of the clusters that earlier releases made without notaries. No released program sets it.
+	NoNotaries bool
 }
 
 // Init makes the folder of a new cluster, which must not exist or be empty. It makes all of it or nothing.
@@ -102,7 +104,7 @@ func (p Plan) holders() ([]Holder, error) {
 	if len(p.Voters) != verify.Seats {
 		return nil, fmt.Errorf("a cluster has exactly %d voters, and %d were given", verify.Seats, len(p.Voters))
 	}
-	if len(p.Notaries) == 0 && NeedNotaries(p.Voters) {
+	if len(p.Notaries) == 0 && !p.NoNotaries {
 		return nil, config.ErrNeedNotaries
 	}
 	if err := p.Notaries.Check(p.Voters); err != nil {

@@ -3,8 +3,6 @@ package site
 import (
 	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
-	"tally/internal/voter"
-	"tally/verify"
 )
 
 // LearnersBeside lists the addresses of the learners whose folders lie in the same operator's folder as a user's.
@@ -24,18 +22,4 @@ func LearnersBeside(userDir string) (addresses []string) {
 		}
 	}
 	return addresses
-}
-
-// LeaveFirstMarks proves the voters of a cluster that Init has just made, so that on this host they start with no operator.
-func LeaveFirstMarks(dir string, genesis verify.Genesis) error {
-	for _, seat := range genesis.Membership.Seats {
-		node, err := config.ReadNode(NodeDir(dir, seat.Identity))
-		if err != nil {
-			return err
-		}
-		if err := voter.LeaveFirstMark(node.Data, node.MarkDir, genesis, seat); err != nil {
-			return err
-		}
-	}
-	return nil
 }

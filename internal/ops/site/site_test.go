@@ -17,7 +17,7 @@ import (
 
 func newSite(t *testing.T) *Site {
 	dir := t.TempDir()
-	_, err := Init(dir, Plan{Voters: []Node{{"a", "localhost:1"}, {"b", "localhost:2"}, {"c", "localhost:3"}}, Issuer: "treasury"})
+	_, err := Init(dir, Plan{Voters: []Node{{"a", "localhost:1"}, {"b", "localhost:2"}, {"c", "localhost:3"}}, Issuer: "treasury", NoNotaries: true})
 	testkit.Must(t, err)
 	s, err := Open(dir)
 	testkit.Must(t, err)

@@ -147,7 +147,8 @@ func TestFoundRefusesSettingsWhoseRevocationsItCannotTake(t *testing.T) {
 	d.fenceAnew(d.Voters[0])
 	found := d.found(d.planVoters("d", "e")...)
 	other := filepath.Join(t.TempDir(), "other")
-	d.MustRun("init", other, "--voter", "a=127.0.0.1:7401", "--voter", "b=127.0.0.1:7402", "--voter", "c=127.0.0.1:7403")
+	d.MustRun("init", other, "--voter", "a=127.0.0.1:7401", "--voter", "b=127.0.0.1:7402", "--voter", "c=127.0.0.1:7403",
+		"--notary", "a=127.0.0.1:7404,b=127.0.0.1:7405,c=127.0.0.1:7406")
 	for _, settings := range []string{filepath.Join(d.Dir, "misspelt"), site.UserDir(other, site.Admin)} {
 		d.MustFail(1, slices.Concat(found, []string{"--connection", settings}), "cannot take over the revocations")
 	}

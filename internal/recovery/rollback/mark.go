@@ -42,7 +42,7 @@ var (
 	beyondAll = Write{Count: 2} // no folder holds it
 )
 
-// FirstMark proves a new cluster's voter that has never run. Only whoever has just made the key may write it, once.
+// FirstMark proves a voter that has never run. The simulator starts clusters with it, as tally init of earlier releases did on loopback.
 func FirstMark(key verify.PublicKey) Mark { return Mark{Key: key, Write: unwritten} }
 
 const markVersion = 2

@@ -124,6 +124,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		}
 		r.labBuild = r.labBuild && slices.Contains(build.Settings, debug.BuildSetting{Key: "-tags", Value: "lab"})
 	}
+	r.plan.Notaries = r.plan.Notaries || !r.labBuild && r.plan.Earlier == "" // A released tally init makes no cluster without them.
 	if err := r.openNetwork(); err != nil {
 		return err
 	}
@@ -133,6 +134,9 @@ func (r *Rig) create(ctx context.Context) (err error) {
 	names := []string{"a", "b", "c", "full-1", "full-2", "full-3", "thin"}
 	args := []string{"init", r.bank(), "--horizon", Horizon.String(), "--client", "alice", "--client", "bob", "--client", "mallory", "--client", record.Clerk}
 	notaries, flags := r.planNotaries(names[:3])
+	if len(notaries) == 0 {
+		flags = []string{"--no-notaries"}
+	}
 	args = append(args, flags...)
 	r.unattended.Store(r.plan.Notaries)
 	for i, name := range names {

@@ -21,23 +21,20 @@ func TestTheRunbooksWorkInOrder(t *testing.T) {
 	followRunbooks(t, blocksOf(t, "docs/runbooks.md"), "")
 }
 
-// With notaries that section finds nothing to resume, so this cluster is made as the first section says for none.
-func TestTheRunbooksResumeAClusterWithoutNotaries(t *testing.T) {
+// After a plain power cut that section finds nothing to resume, so here two notaries lose their data as well.
+func TestTheRunbooksResumeAfterAPowerCutThatCostsData(t *testing.T) {
 	t.Parallel()
 	const cutPower = `rm loading && wait $load
 for name in a b c; do ssh "${host[$name]}" "systemctl stop && truncate -s 0 $MARKS/${host[$name]}/*"; done
+for name in a b; do ssh "${host[$name-notary]}" "systemctl stop && rm -r /var/lib/tally/data && tally notary reset --config /var/lib/tally && systemctl start"; done
 for name in a b c; do ssh "${host[$name]}" systemctl start; done
 until { tally status || true; } | grep resume_needed; do sleep 0.1; done
 at_the_end() { for receipt in receipt-*.json; do tally verify "$receipt"; done; }
 `
-	notaries := regexp.MustCompile(`( --notary \S+)+`)
-	firstStart := strings.NewReplacer("install_node $name-notary notary && ", "", "tally use bank/users/admin\n", "tally use bank/users/admin\ntally resume --never-restored\n")
 	var blocks []block
 	for _, b := range blocksOf(t, "docs/runbooks.md") {
 		switch b.section {
-		case "three_hosts_from_nothing":
-			blocks = append(blocks, block{b.section, firstStart.Replace(notaries.ReplaceAllString(b.text, ""))})
-		case "add_a_learner":
+		case "three_hosts_from_nothing", "add_a_learner":
 			blocks = append(blocks, b)
 		case "resume_after_a_power_cut":
 			blocks = append(blocks, block{b.section, cutPower + b.text})

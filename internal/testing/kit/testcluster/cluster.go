@@ -133,6 +133,7 @@ func New(t testing.TB, options Options) *Cluster {
 			c.Notaries, plan.Notaries[voter.Name], voter.firstNotary = append(c.Notaries, n), n.Address, n
 		}
 	}
+	plan.NoNotaries = plan.Notaries == nil
 	_, err := site.Init(c.Dir, plan)
 	c.must(err)
 	c.Reload()

@@ -23,6 +23,7 @@ func Prepare(dir string, layout Layout) error {
 			plan.Learners = append(plan.Learners, node)
 		}
 	}
+	plan.NoNotaries = len(plan.Notaries) == 0
 	if _, err := site.Init(dir, plan); err != nil {
 		return err
 	}

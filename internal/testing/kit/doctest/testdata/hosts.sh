@@ -30,11 +30,7 @@ scp() {
 }
 
 # The default timeout is too short for a busy test machine. A later --timeout wins.
-tally() {
-  command tally --timeout 2m "$@" || return
-  # The hosts stand for other machines, whose voters tally init would not prove on this one.
-  if [[ $1 == init ]]; then rm "$2"/nodes/*/data/keys/host; fi
-}
+tally() { command tally --timeout 2m "$@"; }
 
 useradd() { :; }
 chown() { :; }
