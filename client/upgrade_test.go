@@ -19,7 +19,7 @@ import (
 
 func TestReadsAreBelievedThroughARollingUpgrade(t *testing.T) {
 	t.Parallel()
-	old := testprogram.Release(t, testprogram.Release3)
+	old := testprogram.Release(t, testprogram.Release5)
 	c := testcluster.New(t, testcluster.Options{Learners: 1, NoNotaries: true, Unattended: true})
 	learner, args := c.Learners[0], []string{"init", c.Dir}
 	nodes := map[*testcluster.Node]string{learner: "learner", c.Voters[0]: "voter", c.Voters[1]: "voter", c.Voters[2]: "voter"}
@@ -100,6 +100,6 @@ func TestReadsAreBelievedThroughARollingUpgrade(t *testing.T) {
 		readAll("with " + n.Name + " upgraded")
 	}
 	c.MustRun("upgrade", "finish")
-	readAll("under rules 4")
+	readAll("under the new rules")
 	load.Finish()
 }

@@ -16,9 +16,6 @@ import (
 // rootsPerReading is how many packs' roots one Read goes through.
 const rootsPerReading = 16 * roots.MaxRun
 
-// ErrUnread means that two voters say that they hold some entries, but one is of an earlier release, and cannot be asked to read them.
-var ErrUnread = errors.New("a voter of an earlier release cannot show that its copy is sound")
-
 // Wanted is the entries that other voters must hold, before a node may lose them.
 type Wanted struct {
 	From, Size uint64

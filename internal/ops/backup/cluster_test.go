@@ -217,7 +217,7 @@ func TestARestoreFollowsAVoterThatMissedItsFirstQuestion(t *testing.T) {
 		from, once := uint64(retention.NoVoters), sync.OnceFunc(func() { close(asked) })
 		c.Operator.FollowSeats(t.Context(), old, nil, testcluster.Patience, func(ctx context.Context, m verify.Membership) {
 			once()
-			from, _ = c.Operator.AwaitClaims(ctx, m, "", retention.Wanted{Size: 1}, testcluster.Patience)
+			from, _ = c.Operator.AwaitHolders(ctx, m, "", retention.Wanted{Size: 1}, testcluster.Patience)
 		})
 		first <- from
 	}()

@@ -42,16 +42,6 @@ func (to Target) keptIn(m Manifest) (string, error) {
 	return to.newSetAside()
 }
 
-// keepUnread has a restore keep a log of whose entries it has only the voters' word.
-func (to Target) keepUnread(r *Restored) (err error) {
-	if r.Unread = r.KeptIn == ""; !r.Unread {
-		return nil
-	} else if r.KeptIn, err = to.newSetAside(); err != nil {
-		return err
-	}
-	return to.checkRoom(*r, 0)
-}
-
 func (to Target) newSetAside() (string, error) {
 	aside := filepath.Join(to.Data, store.SetAsideDir)
 	taken, err := to.FS.List(aside)

@@ -100,7 +100,6 @@ func (to Target) checkStart(ctx context.Context, dir string, m Manifest, replace
 }
 
 // checkEnd lets a backup take the place of later entries. That the other voters vote says nothing of where their logs start.
-// With retention.ErrUnread, those may only be set aside.
 func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if to.RiskLoss || to.HeldFrom == nil {
 		return nil
@@ -122,9 +121,9 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if from >= last {
 		return nil
 	}
-	votersFrom, unshown := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Size: size, Root: root, Open: last > size})
-	if unshown != nil && !errors.Is(unshown, retention.ErrUnread) {
-		return unshown
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Size: size, Root: root, Open: last > size})
+	if err != nil {
+		return err
 	}
 	e := retention.Evidence{Purpose: retention.Requested, Kind: old.kind}
 	first, sound, end := old.within(copied, votersFrom)
@@ -141,7 +140,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if retention.Decide(e) == retention.Keep {
 		return fmt.Errorf("%w, so nothing was changed: two voters do not hold those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, first, end, err)
 	}
-	return unshown
+	return nil
 }
 
 // match looks for a range in the archive at any of some places. Up to sound it is read back, and from there to its end only listed.

@@ -334,19 +334,3 @@ func TestARestoreDeletesNoLogThatIsOnItsWayToBeSetAside(t *testing.T) {
 		t.Errorf("%d of %d entries are kept", kept.Size(), skipped)
 	}
 }
-
-func TestALogThatVotersOnlySayTheyHoldIsSetAside(t *testing.T) {
-	t.Parallel()
-	n, other := newNode(t), newNode(t)
-	n.grow()
-	to, from := n.bringBackup(other), n.Tree.Size()
-	to.HeldFrom = func(context.Context, verify.Membership, retention.Wanted) (uint64, error) {
-		return from, retention.ErrUnread
-	}
-	testkit.WantError(t, n.restore(to), ErrLastCopy)
-	from = 0
-	testkit.Must(t, n.restore(to))
-	kept := logtest.Must(store.Open(store.Options{FS: n.fs, Dir: data + "/set-aside/1", Genesis: n.Genesis, ReadOnly: true}))
-	defer kept.Close()
-	logtest.Must(kept.Record(n.Tree.Size() - 1))
-}

@@ -191,9 +191,7 @@ func (a *app) restore(command *cobra.Command, dir string, target backup.Target, 
 			format = "Would restore %s to %s, in place of %v. Nothing was changed.\n"
 		}
 		fmt.Fprintf(w, format, describeBackup(r.Manifest), plain(target.Data), humanize.IBytes(uint64(r.ReplacedBytes)))
-		if r.Unread {
-			fmt.Fprintf(w, "The old log goes to %s, since %v. Delete that once the node has caught up.\n", plain(r.KeptIn), retention.ErrUnread)
-		} else if r.KeptIn != "" {
+		if r.KeptIn != "" {
 			fmt.Fprintf(w, "The old log is damaged, so not all of it can be compared. It goes to %s; delete that once the node has caught up, unless the log has forked.\n", plain(r.KeptIn))
 		}
 	})

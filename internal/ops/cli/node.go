@@ -125,7 +125,7 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	config.SetNetwork(&settings.Access, a.program.Network)
 	c := node.Config{
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
-		Logger: a.logger(options.verbose), OwnsProcess: a.program.Network == nil, OneClock: options.oneClock,
+		Logger: a.logger(options.verbose), OwnsProcess: a.program.Network == nil, OneClock: options.oneClock, ServeOutdated: a.program.ServeOutdated,
 	}
 	c.Accepted = func() { noteStart(c.Logger, usual, settings) }
 	if err := options.lab.apply(&c); err != nil {

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"tally/internal/credentials/pki"
@@ -40,11 +39,9 @@ func (a *app) heldByVoters(ctx context.Context, party config.Party, peers []stri
 	o := connection{Party: party}.operator()
 	defer o.Close()
 	o.FollowSeats(ctx, membership, peers, a.timeout, func(ctx context.Context, newest verify.Membership) {
-		first, err = o.AwaitClaims(ctx, newest, party.Credentials.Identity().Name, want, a.timeout)
+		first, err = o.AwaitHolders(ctx, newest, party.Credentials.Identity().Name, want, a.timeout)
 	})
-	if errors.Is(err, retention.ErrUnread) {
-		return first, err
-	} else if first == retention.NoVoters {
+	if first == retention.NoVoters {
 		return 0, orUnavailable(fmt.Errorf("this node's log goes past the backup, and may hold the only copy of those entries, so nothing was changed: %w\n"+
 			"Restore it once two voters answer. If its log is beyond use, add --risk-data-loss", err), exitUnhealthy)
 	}

@@ -21,6 +21,8 @@ type Program struct {
 	MachineName string
 	Machine     machine.Factory
 	Network     tcp.Network // for nodes, connection settings and join; nil means the host's
+
+	ServeOutdated bool // as in api.Config
 }
 
 var ledgerProgram = Program{MachineName: ledger.Name, Machine: ledger.Factory}

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
-	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -22,9 +20,6 @@ func (first syncWatch) check(voters ...Node) (failure error) {
 			first[voter.Name] = status.GetSyncs()
 		}
 		synced := status.GetSyncs() >= first[voter.Name]+2
-		if status.GetSyncs() == 0 { // An earlier build counts none.
-			synced = time.Duration(status.GetSyncMs())*time.Millisecond < consensus.StuckSync
-		}
 		switch {
 		case failure != nil:
 		case voter.State != Voting:

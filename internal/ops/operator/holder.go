@@ -22,29 +22,14 @@ import (
 // from which two hold them, or retention.NoVoters. The error says why a voter does not count, so it may come with an index too.
 // patience bounds each step. It takes the role of a node, a reader or an admin.
 func (o *Operator) AwaitHolders(ctx context.Context, membership verify.Membership, without string, want retention.Wanted, patience time.Duration) (first uint64, _ error) {
-	first, _, err := o.awaitHolders(ctx, membership, without, want, patience)
-	return first, err
-}
-
-// AwaitClaims is AwaitHolders for a caller that can keep the entries. If two hold them only by the word of voters of an earlier release,
-// it returns that index with retention.ErrUnread.
-func (o *Operator) AwaitClaims(ctx context.Context, membership verify.Membership, without string, want retention.Wanted, patience time.Duration) (first uint64, _ error) {
-	first, claimed, err := o.awaitHolders(ctx, membership, without, want, patience)
-	if first > max(claimed, want.From) {
-		return claimed, retention.ErrUnread
-	}
-	return first, err
-}
-
-func (o *Operator) awaitHolders(ctx context.Context, membership verify.Membership, without string, want retention.Wanted, patience time.Duration) (first, claimed uint64, _ error) {
 	seats := seatsWithout(membership, without)
 	ctx, enough := context.WithCancel(ctx)
 	defer enough()
-	starts, claims, failures := make([]uint64, len(seats)), make([]uint64, len(seats)), make([]error, len(seats))
+	starts, failures := make([]uint64, len(seats)), make([]error, len(seats))
 	var reached, whole atomic.Int32
 	var asking sync.WaitGroup
 	for i, seat := range seats {
-		starts[i], claims[i] = retention.NoVoters, retention.NoVoters
+		starts[i] = retention.NoVoters
 		asking.Go(func() {
 			var held heldLog
 			failures[i] = within(ctx, patience, func(ctx context.Context) (err error) {
@@ -60,18 +45,14 @@ func (o *Operator) awaitHolders(ctx context.Context, membership verify.Membershi
 			if starts[i], failures[i] = held.soundFrom(ctx, want, patience); starts[i] <= want.From && whole.Add(1) == retention.EnoughVoters {
 				enough()
 			}
-			if claims[i] = starts[i]; errors.Is(failures[i], errCannotAsk) {
-				claims[i] = held.first
-			}
 		})
 	}
 	asking.Wait()
 	slices.Sort(starts)
-	slices.Sort(claims)
-	if first, claimed = starts[retention.EnoughVoters-1], claims[retention.EnoughVoters-1]; first <= want.From {
-		return first, claimed, nil
+	if first = starts[retention.EnoughVoters-1]; first <= want.From {
+		return first, nil
 	}
-	return first, claimed, errors.Join(failures...)
+	return first, errors.Join(failures...)
 }
 
 func seatsWithout(membership verify.Membership, name string) []verify.Seat {
@@ -100,7 +81,7 @@ func (o *Operator) heldBy(ctx context.Context, seat verify.Seat, without string,
 	}
 	name := client.peer.Name
 	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 { // Only a voter says where its log starts.
-		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, has lost or damaged part of its log, or runs an earlier build", name, seat.Address)
+		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, or has lost or damaged part of its log", name, seat.Address)
 	}
 	certificate, history, err := admin.CheckCertificateReport(response, known)
 	switch {

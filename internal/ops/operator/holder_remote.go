@@ -18,9 +18,6 @@ import (
 	"tally/internal/storage/archive"
 )
 
-// errCannotAsk is a node of an earlier build, which does not say what it holds.
-var errCannotAsk = errors.New("it runs an earlier build, which cannot say what it holds")
-
 // onlyFrom takes no answer but that of one node, since an address may come to lead to another between two calls.
 type onlyFrom struct {
 	http *http.Client
@@ -90,12 +87,8 @@ func (h remoteHolder) Volume(ctx context.Context) (retention.Volume, error) {
 }
 
 func (h remoteHolder) explain(err error) error {
-	switch connect.CodeOf(err) {
-	case connect.CodeUnimplemented:
-		return errCannotAsk
-	case connect.CodeNotFound:
+	if connect.CodeOf(err) == connect.CodeNotFound {
 		return retention.ErrNoSuchCopy
-	default:
-		return explain(h.address, err)
 	}
+	return explain(h.address, err)
 }

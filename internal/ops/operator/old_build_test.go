@@ -35,7 +35,7 @@ func initOld(t *testing.T, program string, c *testcluster.Cluster) {
 func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	program := testprogram.Release(t, testprogram.Release3)
+	program := testprogram.Release(t, testprogram.Release5)
 	c := testcluster.New(t, testcluster.Options{Learners: 8, NoNotaries: true, Unattended: true}) // more than the voters have slots for
 	initOld(t, program, c)
 	stops := map[*testcluster.Node]func(){}
@@ -80,25 +80,4 @@ func TestLearnersOfTheLastReleaseServeThroughARollingUpgrade(t *testing.T) {
 	allServe()
 	cutPower(t, votersAndNotaries(c))
 	allServe()
-}
-
-func TestTheFirstUpgradedVoterIsRestoredAndKeepsItsOldLog(t *testing.T) {
-	testkit.Slow(t)
-	t.Parallel()
-	program := testprogram.Release(t, testprogram.Release4)
-	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
-	initOld(t, program, c)
-	a, backup := c.Voters[0], t.TempDir()+"/backup"
-	for _, n := range c.Voters[1:] {
-		defer startOld(t, program, "voter", n)()
-	}
-	a.Start()
-	c.Resume()
-	c.MustRun("status", "--wait")
-	c.MustRun("backup", backup, "--config", a.Dir)
-	mustSave(t, c, "pay Alice", a)
-	a.Stop()
-	c.MustRun("restore", backup, "--config", a.Dir, "--overwrite")
-	_, err := os.Stat(a.DataDir + "/set-aside/1/log")
-	testkit.Must(t, err)
 }

@@ -12,7 +12,6 @@ import (
 
 	"tally/internal/base/wait"
 	"tally/internal/retention"
-	"tally/internal/storage/archive"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -238,7 +237,7 @@ func (o *Operator) checkLastCopies(ctx context.Context, voters []Node) error {
 		if q.VotersFrom == 0 {
 			continue
 		}
-		if err := o.checkQuickly(ctx, voter, voters, q); err != nil {
+		if err := o.checkQuickly(ctx, voter, q); err != nil {
 			wait.Sleep(ctx, lastCopyPause)
 			return fmt.Errorf("take no voter's data away: %s: %w", voter.Name, err)
 		}
@@ -246,13 +245,9 @@ func (o *Operator) checkLastCopies(ctx context.Context, voters []Node) error {
 	return nil
 }
 
-func (o *Operator) checkQuickly(ctx context.Context, voter Node, voters []Node, q retention.Question) error {
+func (o *Operator) checkQuickly(ctx context.Context, voter Node, q retention.Question) error {
 	h := o.holderAt(voter.Name, voter.Address)
 	copies, err := h.Copies(ctx, true)
-	if errors.Is(err, errCannotAsk) { // During an upgrade, another voter looks for the whole packs of its log.
-		first := voter.Status.GetStorage().GetFirstIndex() + archive.PackSize - 1
-		return o.findInArchive(ctx, voters, first-first%archive.PackSize, q.VotersFrom)
-	}
 	for _, q.Copy = range copies {
 		q.From = q.First
 		if kept, err := (Release{Patience: time.Hour}).compare(ctx, h, q); err != nil {
@@ -264,7 +259,7 @@ func (o *Operator) checkQuickly(ctx context.Context, voter Node, voters []Node, 
 	return err
 }
 
-// findInArchive has one of some voters look quickly for a range of the log. It fails only if none finds it, and some could be asked.
+// findInArchive has one of some voters look quickly for a range of the log. It fails only if none finds it.
 func (o *Operator) findInArchive(ctx context.Context, voters []Node, from, to uint64) (failure error) {
 	q := retention.Question{Copy: retention.Copy{First: from, End: to}, From: from, VotersFrom: to, Quick: true}
 	for _, voter := range voters {
@@ -273,7 +268,7 @@ func (o *Operator) findInArchive(ctx context.Context, voters []Node, from, to ui
 			failure = *kept
 		case err == nil:
 			return nil
-		case !errors.Is(err, errCannotAsk):
+		default:
 			failure = cmp.Or(failure, err)
 		}
 	}

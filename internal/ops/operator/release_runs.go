@@ -68,7 +68,7 @@ func (o *Operator) holdAllRuns(ctx context.Context, r Release, voters []verify.S
 	var end uint64
 	for _, seat := range voters {
 		v, err := r.volume(ctx, o.holderAt(seat.Identity, seat.Address))
-		if err != nil && !errors.Is(err, errCannotAsk) { // No cluster has runs while such a build votes.
+		if err != nil {
 			return false
 		}
 		end = max(end, v.RunsEnd)

@@ -23,9 +23,7 @@ func (r Release) volume(ctx context.Context, h holder) (retention.Volume, error)
 // checkVolume adds those to an answer. first is where the node's log starts.
 func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others []verify.Seat, first uint64, done *Released) error {
 	own, err := r.volume(ctx, h)
-	if errors.Is(err, errCannotAsk) && len(done.Keep) == 0 {
-		return fmt.Errorf("%w; upgrade it, or stop it and run tally release --config on its host", err)
-	} else if err != nil {
+	if err != nil {
 		done.Keep = append(done.Keep, Kept{stays: true, Why: "may lie on one disk with the archive, since it cannot tell where that is: " + err.Error()})
 		return nil
 	}

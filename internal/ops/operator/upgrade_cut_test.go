@@ -73,7 +73,7 @@ func (u *upgrading) cutPower() {
 func TestAPowerCutAtEachStepOfAnUpgradeIsResumedWithAWitness(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	u := startUpgrading(t, testprogram.Release3)
+	u := startUpgrading(t, testprogram.Release5)
 	const moved = "--old-host-off" // The voters run on other mark folders than tally init chose.
 	resumeAsBefore := func(flags ...string) {
 		u.Await(func() error {

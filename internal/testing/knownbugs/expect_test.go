@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"tally/internal/testing/kit/logtest"
-	"tally/internal/testing/kit/testprogram"
 )
 
 // patience ends a test that hangs. It then counts as not run.
@@ -58,11 +57,7 @@ func TestOpenBugsStillShow(t *testing.T) {
 
 func (b bug) try(t *testing.T, programs string) (verdict, []byte) {
 	if b.script != "" {
-		argv := []string{"env"}
-		if b.upgrades {
-			argv = append(argv, "RELEASE3="+testprogram.Release(t, testprogram.Release3), "RELEASE4="+testprogram.Release(t, testprogram.Release4))
-		}
-		said, code := run(t, programs, ".", append(argv, logtest.Must(filepath.Abs(filepath.Join("testdata", b.script))))...)
+		said, code := run(t, programs, ".", logtest.Must(filepath.Abs(filepath.Join("testdata", b.script))))
 		return judge(code == 1, code == 0), said
 	}
 	said, _ := run(t, programs, b.pkg, filepath.Join(programs, filepath.Base(b.pkg)+".test"), "-test.v", "-test.run", "^"+b.test+"$")

@@ -49,7 +49,7 @@ func goOnFrom(t *testing.T, release string, signal syscall.Signal) {
 	r.stop(signal, r.nodes()...)
 
 	for _, n := range r.nodes() {
-		n.Start()
+		n.Start(testcluster.AsReleased)
 	}
 	if release == testprogram.Release1 {
 		r.Resume() // Its voters kept no proof that their disks are current.

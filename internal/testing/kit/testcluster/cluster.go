@@ -41,12 +41,17 @@ func init() {
 	}
 }
 
+// AsReleased is a node's flag. Without it, a test's node takes commands under every cluster version, so that tests can make old data.
+const AsReleased = "--test-as-released"
+
 // programFor returns the program that a command line asks for, and the arguments that are left for it.
 func programFor(args []string) (cli.Program, []string) {
-	if build, rest, found := counter.FromArguments(args); found {
-		return cli.Program{MachineName: counter.Name, Machine: build.Factory}, rest
+	program := cli.Program{MachineName: ledger.Name, Machine: ledger.Factory, ServeOutdated: !slices.Contains(args, AsReleased)}
+	build, rest, found := counter.FromArguments(args)
+	if found {
+		program.MachineName, program.Machine = counter.Name, build.Factory
 	}
-	return cli.Program{MachineName: ledger.Name, Machine: ledger.Factory}, args
+	return program, slices.DeleteFunc(rest, func(arg string) bool { return arg == AsReleased })
 }
 
 // Patience bounds every wait. It is long, so that only a real stall fails a test on a busy machine.

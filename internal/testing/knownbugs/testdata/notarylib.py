@@ -4,12 +4,6 @@ import uuid
 from shelveslib import *
 
 NOTARIES = ["a-notary", "b-notary", "c-notary"]
-PROGRAM = os.environ.get("TALLY")
-
-
-def use(rules=None):
-    """From now on every command is that of the release that brought those rules, or else this build's."""
-    os.environ["TALLY"] = os.environ["RELEASE%d" % rules] if rules else PROGRAM
 
 
 def background(work, *args):
@@ -38,20 +32,6 @@ class Notarised(Cluster):
 
     def running(self):
         return [name for name, node in self.nodes.items() if node.poll() is None]
-
-    def roll(self, rules=None):
-        """Restarts each node in turn on another build, and leaves the upgrade unfinished."""
-        use(rules)
-        for name in self.running():
-            self.stop(name)
-            self.on(name)
-            must(self.ready(name, 30))
-        return self
-
-    def upgrade(self, *flags, rules=None):
-        self.roll(rules)
-        if not until(lambda: self.run("upgrade", "finish", *flags).ok, 30, 1):
-            raise Setup("the upgrade does not finish")
 
     def power_off(self, *names):
         """Kills these nodes, or all. Their rollback markers go, and their hosts get new boot ids."""
