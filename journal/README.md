@@ -3,11 +3,26 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. A file describes the code of its day,
 so its paths and figures may be out of date. [The docs](../README.md#documentation) describe the present.
 
-[bugs/](bugs) has one file for each fault that was found in 9bca2f6 or later, and then worked on. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
-[promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md), [promises-at-b15561f](promises-at-b15561f.md) and [promises-at-842c718](promises-at-842c718.md) after some of them.
+## Start here
 
-[second-bug-round](second-bug-round.md) says who tested e0dc65d7 and its fixes, and what they found. [promises-at-e0dc65d7](promises-at-e0dc65d7.md) has a verdict for each promise before those fixes, and [promises-at-48a8dd1d](promises-at-48a8dd1d.md) after the first of them. [promises-at-40ff5f44](promises-at-40ff5f44.md) is the latest. [listed-keys](listed-keys.md) says why the log lists every key. [limits](limits.md) argues each limit, and [loosened-tests](loosened-tests.md) and [review-of-changed-tests](review-of-changed-tests.md) say which tests are milder than they were.
-[set-aside](set-aside.md) and [the-merge](the-merge.md) tell of features and speed work that were taken out and brought back, and [ci-that-fails-only-for-a-bug](ci-that-fails-only-for-a-bug.md) lists every full run of CI since.
+These twelve decisions shape the rest. Read them in this order, after [the concepts](../docs/concepts.md).
+
+| file | the decision |
+|---|---|
+| [no-second-history](no-second-history.md) | A voter that cannot prove its disk current does not vote, even if the log must then wait. |
+| [notaries](notaries.md) | An outside record of each vote lets the log go on after a power cut, at the price of a local round trip. |
+| [successor](successor.md) | After two voters are lost, a new cluster inherits the log. The old cluster is never forced on. |
+| [failover](failover.md) | Another voter proposes within milliseconds, in place of an election. |
+| [link-parity](link-parity.md) | Voters talk over UDP with parity, so a lost packet costs no round trip. |
+| [admission](admission.md) | Under overload the queue forms in front of the log, where it can be bounded and shared. |
+| [a-striped-feed](a-striped-feed.md) | Learners relay coded stripes, so no voter feeds hundreds and no single relay matters. |
+| [believing-an-answer](believing-an-answer.md) | Every read is proved, agreed by two voters, or refused. |
+| [one-rule-for-deletion](one-rule-for-deletion.md) | A single pure function decides every deletion. |
+| [files-by-reference](files-by-reference.md) | A payment is known by its payer's reference, and Tally never guesses from its contents. |
+| [the-switch](the-switch.md) | The rules of a running log change at one logged index. |
+| [simulator](simulator.md) | Decisions are pure, so a seeded simulator drives the code that ships. |
+
+[where-the-time-goes](where-the-time-goes.md) has the latest measurements at full size. The sections below list every file by subject.
 
 ## Agreement
 
@@ -161,6 +176,7 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [status-page](status-page.md) | Who serves it | |
 | [defaults-reviewed](defaults-reviewed.md) | Defaults that a review found unsafe | |
 | [surroundings](surroundings.md) | Balancers, supervisors and accidents of hosts | **In part left out** of [the merge](the-merge.md). |
+| [fewer-modes](fewer-modes.md) | One way to start, two cluster versions, and the flags of `tally resume` | |
 | [stages](stages.md) | Timing a command by stage | |
 
 ## Speed and size
@@ -234,3 +250,11 @@ so its paths and figures may be out of date. [The docs](../README.md#documentati
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
 | [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |
 | [fault-tests-of-version-6](fault-tests-of-version-6.md) | Each fault test that version 6 changed, and whether it is as strict | |
+
+## Bugs, and checks of the promises
+
+[bugs/](bugs) has one file for each fault that was found in 9bca2f6 or later, and then worked on. [testers](testers.md) says who looked for them, and which fixes nobody has tried to break.
+[promises-at-9bca2f6](promises-at-9bca2f6.md) has a verdict for each promise before those fixes, and [promises-at-d73e908](promises-at-d73e908.md), [promises-at-0f6caca](promises-at-0f6caca.md), [promises-at-b15561f](promises-at-b15561f.md) and [promises-at-842c718](promises-at-842c718.md) after some of them.
+
+[second-bug-round](second-bug-round.md) says who tested e0dc65d7 and its fixes, and what they found. [promises-at-e0dc65d7](promises-at-e0dc65d7.md) has a verdict for each promise before those fixes, and [promises-at-48a8dd1d](promises-at-48a8dd1d.md) after the first of them. [promises-at-40ff5f44](promises-at-40ff5f44.md) is the latest. [listed-keys](listed-keys.md) says why the log lists every key. [limits](limits.md) argues each limit, and [loosened-tests](loosened-tests.md) and [review-of-changed-tests](review-of-changed-tests.md) say which tests are milder than they were.
+[set-aside](set-aside.md) and [the-merge](the-merge.md) tell of features and speed work that were taken out and brought back, and [ci-that-fails-only-for-a-bug](ci-that-fails-only-for-a-bug.md) lists every full run of CI since.
