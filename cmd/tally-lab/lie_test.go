@@ -29,8 +29,8 @@ func TestLearnersThatIgnoreSignaturesFailALie(t *testing.T) {
 		}
 		replace[source] = write(t, filepath.Base(file), text)
 	}
-	for _, file := range []string{"verify/certificate.go", "internal/feed/stripe/seal.go"} {
-		plant(file, [2]string{"!ed25519.Verify(", `os.Args[1] != "learner" && !ed25519.Verify(`}, [2]string{"import (", "import (\n\t\"os\""})
+	for file, check := range map[string]string{"verify/certificate.go": "!valid(", "internal/feed/stripe/seal.go": "!signature.Verify("} {
+		plant(file, [2]string{check, `os.Args[1] != "learner" && ` + check}, [2]string{"import (", "import (\n\t\"os\""})
 	}
 	// A balance comes with the certificate of what two voters have attested, which is never the forged one. So have it take the newest.
 	plant("internal/api/exposed.go", [2]string{"r.viewBetween(c.Size, c.Size)", "r.newest"})
