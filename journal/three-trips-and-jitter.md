@@ -25,6 +25,7 @@ The log goes on after 67.5 ms, against 75.5. If the first hedger's value wins, i
 
 **Signed hedges were taken out later.** The rules for lost votes, which were written beside them, take every vote for the leader's: `Votes.Lose`, `Holdings`, `noteRecorder` and `unslotted`.
 Each would have needed a new argument, for a gain of 8 ms in a takeover that was only simulated. Commit f68490b8 has them at work, with their planted bug. Commit 43d5c995 has the code beside those rules, and never calls it.
+[A takeover in two trips](a-takeover-in-two-trips.md) has since replaced them.
 
 ## Who leads next
 The hedge used to name the seat that would know the decision first, which was the one further from the absent leader. That seat's commands in the takeover

@@ -1,0 +1,49 @@
+# A takeover in two trips
+
+## Problem
+A failover left gaps of 62 to 85 ms, and the target is 50. The simulator shows where they go. The leader a stops at 0, on round trips of 12 (a-b), 22 (a-c) and 28 ms (b-c), with syncs that take no time:
+
+| ms | four trips | two trips |
+|---|---|---|
+| 6, 11 | b and c have a's last message, and their last certificates | the same |
+| 19.5, 24.5 | each has heard 13.5 ms of silence, and hedges | the same |
+| 33.5, 38.5 | c and b hold both answers of step 4 | the same: each makes the joint proposal, votes for it and signs |
+| 47.5, 52.5 | step 5 | **b and c hold the certificate,** and b leads |
+| 61.5 | step 6: c decides, and signs | c certifies b's first cut |
+| 75.5 | b holds the certificate, and leads | b certifies it |
+
+Each trip also waits for a sync and a call of the notary. Two trips are the floor after the first suspicion: a voter may sign another value only once it knows that its peer has not voted for the leader's, and that signature must travel too.
+
+## Options
+| option | verdict |
+|---|---|
+| [Signed hedges](three-trips-and-jitter.md), in three trips | Left out. A hedger signs before anybody has answered, so two followers hold different votes in most takeovers. |
+| Both followers sign one fixed closing value at once, in one trip | Unsafe. The leader and one follower cannot tell whether the third has certified the leader's value or the fixed one. |
+| A deputy with the top priority in a second round | Not built. Every proposer of the term would have to skip steps 5 to 7, so the term would have to say so, and a dead deputy costs the gain. |
+| **The followers' joint proposal** | Chosen. The first answers of two recorders never change, so their merger is unique without anybody owning it. |
+| The next leader sends its first cuts before it has the certificate | Not built. It would spare 10 ms of one region's commands 9 ms, and break R4. |
+
+Three details carry the safety. A race of three proposers in one slot (`TestASlotDecidesOneValueHoweverItsProposersRace`) finds the bugs that `tally-sim plant` makes of the first two.
+
+- A proposer that is shown the joint proposal must take it up, and must first spread it at step 5. If it went straight to step 6, a decider there could miss it, and step 7 would prefer it.
+- Only the two followers' answers make it. Any other quorum has the leader's recorder, and cannot rule out the leader's value.
+- A leader's value is never made joint, and a hedge's value is marked so that the two cannot coincide. One vote at step 4 and one at step 5 would otherwise be a certificate of an undecided value.
+  So a slot whose leader's value reached only one follower still takes four trips. The mark is new on the wire, and so waits for rules 6.
+
+## The rules for lost votes
+| rule | with a joint vote |
+|---|---|
+| A notary's reach | The vote is past the first step, so a disk that is lost with it is covered only by a certificate. |
+| What a peer holds | It counts. It shows that neither follower voted for the leader's value, so no certificate rests on a lost leader's vote alone. |
+| Whether a leader's next value appends | The vote says nothing of that, so it is taken to. |
+| A successor's two journals | **This got worse.** A leader's undecided vote beside a follower's joint one may have become either certificate, so `found` refuses, and says which file to leave out. It takes a cut that reached neither follower, and a loss of both within one trip of the takeover. Any signature before the decision has this cost. |
+
+## Figures
+Simulated ms, with a command each millisecond at each voter, notaries, and the leader paused. A kill gives the same.
+
+| a sync and a call take | longest gap: before, after | slowest command in b | in c |
+|---|---|---|---|
+| 0.4 | 66, 38 | 86, 58 | 94, 65 |
+| 2.3 | 60, 25 | 106, 74 | 109, 75 |
+
+With slower syncs the leader's last cuts are certified later, by the followers alone, which shortens the gap and no command's wait.
