@@ -72,7 +72,7 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 	r.store = s.store.For(ctx)
 	if fresh.Barrier || fresh.MinSize > s.Replica.View().Size { // no other read waits
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, maxWait)
+		ctx, cancel = s.Replica.Await(ctx, maxWait)
 		defer cancel()
 	}
 	r.Server, r.fresh = s, fresh

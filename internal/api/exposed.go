@@ -258,7 +258,7 @@ func (r reading) awaitRows(ctx context.Context, size uint64) (*replica.Confirmed
 	if framedrpc.IsQuick(ctx) {
 		return nil, framedrpc.ErrWouldWait
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	ctx, cancel := r.Replica.Await(ctx, maxWait)
 	defer cancel()
 	c, err := r.Replica.ConfirmedRows(ctx, size)
 	if err != nil {

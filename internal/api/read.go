@@ -173,7 +173,7 @@ func (r reading) awaitLogTime(ctx context.Context, ms int64) error {
 	if ms <= r.newest.Time {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	ctx, cancel := r.Replica.Await(ctx, maxWait)
 	defer cancel()
 	for v := r.newest; v.Time < ms; v = r.Replica.View() {
 		select {

@@ -107,6 +107,7 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 	s.stored()
 	if len(passed) > 0 {
 		s.fixTarget()
+		r.compareClocks(passed[len(passed)-1], r.View())
 	}
 	for _, p := range passed {
 		close(p.passed)

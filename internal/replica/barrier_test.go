@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tally/verify"
+)
+
+// sentDuring has a barrier read arrive every 10 ms, and returns when a nonce was sent. None comes back.
+func sentDuring(t *testing.T, d time.Duration, sparing bool, current func(since time.Duration) progress) (times []time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		b, began := newBarriers(sparing), time.Now()
+		var sender sync.WaitGroup
+		sender.Go(func() {
+			b.send(ctx, func(verify.Kind, []byte) error {
+				times = append(times, time.Since(began))
+				return nil
+			}, func() progress { return current(time.Since(began)) })
+		})
+		for ; time.Since(began) < d; time.Sleep(10 * time.Millisecond) {
+			b.request()
+		}
+		stop()
+		sender.Wait()
+	})
+	return times
+}
+
+func TestALaggingLearnerSendsOneNonce(t *testing.T) {
+	behind := func(time.Duration) progress { return progress{lag: time.Minute} }
+	if times := sentDuring(t, longestCatchUp-time.Second, true, behind); len(times) != 1 {
+		t.Errorf("it sent at %v", times)
+	}
+	if times := sentDuring(t, longestCatchUp+time.Second, true, behind); len(times) != 2 {
+		t.Errorf("with a clock that may be wrong, it sent at %v", times)
+	}
+}
+
+func TestANonceIsRepeatedOnceTheLogHasPassedItsPlace(t *testing.T) {
+	const lag = 3 * time.Second
+	times := sentDuring(t, lag+barrierResend, true, func(time.Duration) progress { return progress{lag: lag} })
+	if len(times) != 2 || times[1] < lag {
+		t.Errorf("it sent at %v", times)
+	}
+}
+
+func TestACutOffLearnerBacksOffAndAVoterDoesNot(t *testing.T) {
+	const cutOff = time.Minute
+	until := func(since time.Duration) progress {
+		if since >= cutOff {
+			return progress{lag: 2 * longLag}
+		}
+		return progress{lag: 2*longLag + since, quiet: 2*longLag + since}
+	}
+	one, other := sentDuring(t, cutOff, true, until), sentDuring(t, cutOff, true, until)
+	if most := int(cutOff/(longestResend/2)) + 4; len(one) > most || slices.Equal(one, other) {
+		t.Errorf("two learners sent at %v and %v", one, other)
+	}
+	if times := sentDuring(t, cutOff, false, until); len(times) < maxBarriers+int(cutOff/(2*barrierResend)) {
+		t.Errorf("a voter sent %d times", len(times))
+	}
+}
+
+func TestAReadWaitsOnlyOnALearnerThatIsCurrent(t *testing.T) {
+	const most = 5 * time.Second
+	for name, c := range map[string]struct {
+		lag, clockAhead time.Duration
+		want            error
+	}{
+		"current":            {want: context.DeadlineExceeded},
+		"behind":             {lag: 2 * longLag, want: ErrTooStale},
+		"with a wrong clock": {clockAhead: time.Hour, want: context.DeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, began := new(Replica), time.Now()
+			follow := func() {
+				r.view.Store(&View{Time: time.Now().Add(-c.lag - c.clockAhead).UnixMilli(), received: time.Now()})
+			}
+			follow()
+			r.compareClocks(barrier{sentAt: began.Add(-c.lag)}, r.View())
+			ctx, cancel := r.Await(t.Context(), most)
+			defer cancel()
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				follow()
+			}
+			if err := context.Cause(ctx); !errors.Is(err, c.want) || c.lag > 0 && time.Since(began) > 2*laggardsPatience {
+				t.Errorf("%s: got %v after %v", name, err, time.Since(began))
+			}
+		})
+	}
+}
