@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"tally/internal/base/manysha"
 	"tally/machine"
 	"tally/verify"
 )
@@ -52,7 +53,11 @@ type Link struct {
 // SourceOf stands for an entry and its result, and shows neither. An expiry's result counts as empty.
 func SourceOf(leaf verify.Hash, result []byte) verify.Hash {
 	var room [len(leaf) + maxResultSize]byte
-	return sha256.Sum256(append(append(room[:0], leaf[:]...), result...))
+	return sha256.Sum256(appendSource(room[:0], &leaf, result))
+}
+
+func appendSource(dst []byte, leaf *verify.Hash, result []byte) []byte {
+	return append(append(dst, leaf[:]...), result...)
 }
 
 // Extend gives an owner's chain after this link.
@@ -112,11 +117,23 @@ type chains struct {
 	// Only one turn at a time touches these.
 	heads []head // by the owner's slot
 	moved []slot // since the last snapshot
+	// The present turn's links, counted from 1; each owner's first; and their bytes.
+	links   []encodedLink
+	firsts  []int
+	encoded []byte
+}
+
+// encodedLink is a link as it is hashed. It starts with its owner's chain, which the link before writes there.
+type encodedLink struct {
+	owner    slot
+	from, to int
+	next     int // of that owner, or zero
 }
 
 type head struct {
-	chain verify.Hash
-	last  uint64 // the index of its newest link, or zero if the row has that
+	chain  verify.Hash
+	last   uint64 // the index of its newest link, or zero if the row has that
+	newest int    // among the present turn's links, or zero
 }
 
 // turn is some consecutive entries that have lines.
@@ -203,44 +220,92 @@ func (c *chains) newestDone() <-chan struct{} {
 	return none
 }
 
-// hash extends the chains by a turn, and empties it.
+// hash extends the chains by a turn, and empties it. It hashes the sources side by side, and then the links of different owners.
 func (c *chains) hash(t *turn) {
-	var link Link
-	var owned []notedLine
-	next := 0
+	sums := manysha.Get()
+	defer sums.Done()
 	for i := range t.entries {
 		e := &t.entries[i]
-		for owned = owned[:0]; len(owned) < int(e.lines); next++ {
-			owned = append(owned, notedLine{t.lines[next], t.owners[next]})
-		}
-		lines := owned
-		slices.SortFunc(lines, func(a, b notedLine) int {
-			return cmp.Or(cmp.Compare(a.owner, b.owner), cmp.Compare(a.Account, b.Account))
-		})
-		link.Index, link.Time, link.Source = e.index, e.time, SourceOf(e.leaf, e.result[:e.resultSize])
-		for len(lines) > 0 {
-			owner := lines[0].owner
-			for link.Lines = link.Lines[:0]; len(lines) > 0 && lines[0].owner == owner; lines = lines[1:] {
-				link.Lines = append(link.Lines, lines[0].Line)
+		sums.Add((*[sha256.Size]byte)(&e.leaf), appendSource(sums.Room(), &e.leaf, e.result[:e.resultSize]))
+	}
+	sums.Flush()
+	c.encodeLinks(t)
+	for due := c.firsts; len(due) > 0; sums.Flush() {
+		later := due[:0]
+		for _, i := range due {
+			l := &c.links[i]
+			sum := c.heads[l.owner].chain[:]
+			if l.next != 0 {
+				sum, later = c.encoded[c.links[l.next].from:], append(later, l.next)
+			} else {
+				c.heads[l.owner].newest = 0
 			}
-			if link.Sight = e.sight; owner == e.sender {
-				link.Sight = Shown
-			}
-			c.extend(owner, &link)
+			sums.Add((*[sha256.Size]byte)(sum), c.encoded[l.from:l.to])
 		}
+		due = later
 	}
 	t.entries, t.lines, t.owners = t.entries[:0], t.lines[:0], t.owners[:0]
 }
 
-func (c *chains) extend(owner slot, link *Link) {
+// encodeLinks needs each entry's source in the place of its leaf.
+func (c *chains) encodeLinks(t *turn) {
+	c.links, c.firsts, c.encoded = append(c.links[:0], encodedLink{}), c.firsts[:0], c.encoded[:0]
+	var link Link
+	lines, owners := t.lines, t.owners
+	for i := range t.entries {
+		e := &t.entries[i]
+		link.Index, link.Time, link.Source = e.index, e.time, e.leaf
+		sortByOwner(lines[:e.lines], owners)
+		for left := int(e.lines); left > 0; {
+			owner, n := owners[0], 1
+			for n < left && owners[n] == owner {
+				n++
+			}
+			if link.Sight, link.Lines = e.sight, lines[:n]; owner == e.sender {
+				link.Sight = Shown
+			}
+			c.addLink(owner, &link)
+			lines, owners, left = lines[n:], owners[n:], left-n
+		}
+	}
+}
+
+// sortByOwner orders an entry's lines, with their owners, by owner and then by account.
+func sortByOwner(lines []machine.Line, owners []slot) {
+	if len(lines) == 2 { // as for nearly every entry
+		if owners[0] > owners[1] || owners[0] == owners[1] && lines[0].Account > lines[1].Account {
+			lines[0], lines[1], owners[0], owners[1] = lines[1], lines[0], owners[1], owners[0]
+		}
+		return
+	}
+	owned := make([]notedLine, len(lines))
+	for i := range owned {
+		owned[i] = notedLine{lines[i], owners[i]}
+	}
+	slices.SortFunc(owned, func(a, b notedLine) int {
+		return cmp.Or(cmp.Compare(a.owner, b.owner), cmp.Compare(a.Account, b.Account))
+	})
+	for i := range owned {
+		lines[i], owners[i] = owned[i].Line, owned[i].owner
+	}
+}
+
+func (c *chains) addLink(owner slot, link *Link) {
 	for int(owner) >= len(c.heads) {
 		c.heads = append(c.heads, head{})
 	}
-	h := &c.heads[owner]
+	h, from := &c.heads[owner], len(c.encoded)
 	if h.last == 0 {
 		c.moved = append(c.moved, owner)
 	}
-	h.chain, h.last = link.Extend(h.chain), link.Index
+	if h.newest == 0 {
+		c.firsts = append(c.firsts, len(c.links))
+	} else {
+		c.links[h.newest].next = len(c.links)
+	}
+	h.last, h.newest = link.Index, len(c.links)
+	c.encoded = link.Append(append(c.encoded, h.chain[:]...))
+	c.links = append(c.links, encodedLink{owner: owner, from: from, to: len(c.encoded)})
 }
 
 // settle brings the owners' rows up to date.

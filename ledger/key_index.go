@@ -1,18 +1,21 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 
+	"tally/internal/base/cacheline"
+	"tally/internal/base/hugepage"
 	"tally/machine"
 )
 
 // keyIndex finds the slot of a reference or payment by the key that starts its row. A Go map would take more memory than the rows do, so this
 // keeps only slots and tags, and reads keys from the rows. Its shards grow one by one, so no command waits for all of them.
 type keyIndex struct {
-	rows       *machine.Table
-	size       int    // of a key, which is padded with zeros to a Digest
-	prefetched uint16 // keeps the compiler from dropping prefetch's reads
-	shards     [1 << shardBits]shard
+	rows   *machine.Table
+	size   int // of a key, which is padded with zeros to a Digest
+	shards [1 << shardBits]shard
+	spare  map[int][]cell // by the length of the shards that it is for
 }
 
 const shardBits = 14
@@ -33,41 +36,54 @@ func (c cell) empty() bool { return c.high|c.low == 0 }
 func (c cell) slot() slot  { return (slot(c.high)<<16 | slot(c.low)) - 1 }
 
 // Keys are keyed hashes, so their own bits spread them evenly.
-func (x *keyIndex) shardOf(key Digest) (_ *shard, tag uint16) {
-	return &x.shards[binary.BigEndian.Uint16(key[:])>>(16-shardBits)], binary.BigEndian.Uint16(key[2:])
+func (x *keyIndex) shardOf(key []byte) (_ *shard, tag uint16) {
+	return &x.shards[binary.BigEndian.Uint16(key)>>(16-shardBits)], binary.BigEndian.Uint16(key[2:])
 }
 
 func (s *shard) wrap(place int) int { return place & (len(s.cells) - 1) }
 
-func (x *keyIndex) keyOf(at slot) (key Digest) {
-	copy(key[:x.size], x.rows.Read(at))
-	return key
+// newCells cuts the shards of a large index from huge pages. All shards grow at about the same time, so a slab is soon left whole.
+func (x *keyIndex) newCells(n int) []cell {
+	const leastShared, slabCells = 32, 1 << 20
+	if n < leastShared || n > slabCells {
+		return make([]cell, n)
+	}
+	if x.spare == nil {
+		x.spare = map[int][]cell{}
+	}
+	slab := x.spare[n]
+	if len(slab) == 0 {
+		slab = hugepage.Make[cell](slabCells)
+		delete(x.spare, n/4)
+	}
+	x.spare[n] = slab[n:]
+	return slab[:n:n]
 }
 
 // probe gives the place of a key, or an empty one.
-func (x *keyIndex) probe(s *shard, tag uint16, key Digest) int {
+func (x *keyIndex) probe(s *shard, tag uint16, key []byte) int {
 	for place := s.wrap(int(tag)); ; place = s.wrap(place + 1) {
-		if c := s.cells[place]; c.empty() || c.tag == tag && x.keyOf(c.slot()) == key {
+		if c := s.cells[place]; c.empty() || c.tag == tag && bytes.HasPrefix(x.rows.Read(c.slot()), key) {
 			return place
 		}
 	}
 }
 
 func (x *keyIndex) find(key Digest) (slot, bool) {
-	s, tag := x.shardOf(key)
+	s, tag := x.shardOf(key[:])
 	if s.used == 0 {
 		return 0, false
 	}
-	c := s.cells[x.probe(s, tag, key)]
+	c := s.cells[x.probe(s, tag, key[:x.size])]
 	return c.slot(), !c.empty()
 }
 
 // add enters a row whose key is not there yet.
 func (x *keyIndex) add(at slot) {
-	s, tag := x.shardOf(x.keyOf(at))
+	s, tag := x.shardOf(x.rows.Read(at))
 	s.used++
 	if old := s.cells; 8*s.used > 5*len(old) {
-		s.cells = make([]cell, max(4, 2*len(old)))
+		s.cells = x.newCells(max(4, 2*len(old)))
 		for _, c := range old {
 			if !c.empty() {
 				s.put(c)
@@ -79,7 +95,7 @@ func (x *keyIndex) add(at slot) {
 
 // replace enters a row, in place of any other with its key.
 func (x *keyIndex) replace(at slot) (earlier slot, had bool) {
-	key := x.keyOf(at)
+	key := x.rows.Read(at)[:x.size]
 	if s, tag := x.shardOf(key); s.used > 0 {
 		if c := &s.cells[x.probe(s, tag, key)]; !c.empty() {
 			earlier, *c = c.slot(), newCell(at, tag)
@@ -100,7 +116,7 @@ func (s *shard) put(c cell) {
 
 // remove takes out a row, if it is there, and moves later cells back so that no probe ends early.
 func (x *keyIndex) remove(at slot) {
-	s, tag := x.shardOf(x.keyOf(at))
+	s, tag := x.shardOf(x.rows.Read(at))
 	if s.used == 0 {
 		return
 	}
@@ -119,17 +135,20 @@ func (x *keyIndex) remove(at slot) {
 	s.used--
 }
 
-// prefetch reads the homes of up to blockRows rows in short loops, so that the processor waits for them all at once.
+// prefetch asks for the homes of up to blockRows rows. Each loop needs what the one before has asked for.
 func (x *keyIndex) prefetch(first, count slot) {
-	var homes [blockRows]*cell
+	var shards [blockRows]*shard
+	var tags [blockRows]uint16
 	for i := range count {
-		if s, tag := x.shardOf(x.keyOf(first + i)); s.used > 0 {
-			homes[i] = &s.cells[s.wrap(int(tag))]
-		}
+		cacheline.Fetch(&x.rows.Read(first + i)[0])
 	}
-	for _, home := range homes[:count] {
-		if home != nil {
-			x.prefetched += home.tag
+	for i := range count {
+		shards[i], tags[i] = x.shardOf(x.rows.Read(first + i))
+		cacheline.Fetch(shards[i])
+	}
+	for i, s := range shards[:count] {
+		if s.used > 0 {
+			cacheline.Fetch(&s.cells[s.wrap(int(tags[i]))])
 		}
 	}
 }

@@ -4,33 +4,27 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/base/wire"
 )
 
 const prefetchBatch = 64
 
-// Prefetch implements machine.Prefetcher. Each loop needs what the one before has read, and is
-// short, so that many of its reads are under way at once.
+// Prefetch implements machine.Prefetcher. Each loop needs what the one before has asked for.
 func (l *Ledger) Prefetch(commands [][]byte) {
 	var room [2 * prefetchBatch]slot
 	var named [2 * prefetchBatch]uint64
 	for commands := range slices.Chunk(commands, prefetchBatch) {
-		var sum byte
 		for _, c := range commands {
-			if len(c) > 0 {
-				sum += c[0] + c[len(c)-1]
-			}
+			cacheline.FetchAll(c[:min(len(c), 2*cacheline.Size)])
 		}
 		if numbers := appendNumbers(named[:0], commands); l.book != nil {
-			slots, read := l.book.appendSlots(room[:0], numbers)
-			l.book.accounts.Prefetch(slots)
-			sum += read
+			l.book.accounts.Prefetch(l.book.appendSlots(room[:0], numbers))
 		} else {
 			for _, at := range l.first.table.index.appendSlots(room[:0], numbers) {
-				sum += l.first.table.read(at)[0]
+				cacheline.Fetch(&l.first.table.read(at)[0])
 			}
 		}
-		l.prefetched = sum
 	}
 }
 
@@ -76,23 +70,22 @@ func (f *foreseen) add(number uint64, at slot) {
 	place.number, place.at, place.used = number, at, true
 }
 
-// appendSlots overwrites the numbers. It leaves out accounts that it has found of late, whose rows are in the cache already.
-func (b *book) appendSlots(slots []slot, numbers []uint64) (_ []slot, sum byte) {
+// appendSlots overwrites the numbers.
+func (b *book) appendSlots(slots []slot, numbers []uint64) []slot {
 	if !b.listed() {
-		return b.index.appendSlots(slots, numbers), 0
+		return b.index.appendSlots(slots, numbers)
 	}
 	var lists [2 * prefetchBatch]slot
 	sought := numbers[:0]
 	for _, number := range numbers {
-		if _, known := b.foreseen.find(number); !known {
+		if at, known := b.foreseen.find(number); known {
+			slots = append(slots, at)
+		} else {
 			lists[len(sought)], sought = b.listOf(number), append(sought, number)
 		}
 	}
-	const cacheLine = 64
 	for _, list := range lists[:len(sought)] {
-		for l, at := b.readList(list), 0; at < listWidth; at += cacheLine {
-			sum += l.row[at]
-		}
+		cacheline.FetchAll(b.readList(list).row)
 	}
 	for i, number := range sought {
 		if at, open := b.readList(lists[i]).find(number); open {
@@ -100,12 +93,15 @@ func (b *book) appendSlots(slots []slot, numbers []uint64) (_ []slot, sum byte) 
 			b.foreseen.add(number, at)
 		}
 	}
-	return slots, sum
+	return slots
 }
 
 // legOf skips to the two accounts of a transfer or a hold, through the line of a run and a reference. It is only a hint, so it checks nothing more.
 func legOf(command []byte) []byte {
 	const lineFields, dateSize = 8 + 2*4, 8
+	if len(command) == transferSize && command[1] == opTransfer {
+		return command[2:]
+	}
 	r := wire.NewReader(command)
 	r.U8()
 	op := r.U8()

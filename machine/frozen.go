@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/base/cells"
 	"tally/internal/base/manysha"
 )
@@ -152,16 +153,19 @@ func (f *frozen) rehash(i int, room *[pagesPerLock][PageSize]byte) []byte {
 		p.pageSums = make([]byte, pagesInPart*sha256.Size)
 	}
 	written := make([]int, 0, pagesInPart)
-	for page := range pages {
-		if p.changed.has(page) {
+	for cell := range p.changed.cells(0, pages*cellsInPage) {
+		if page := cell / cellsInPage; len(written) == 0 || written[len(written)-1] != page {
 			written = append(written, page)
 		}
 	}
-	// Pages are copied out together, so that their misses in the cache overlap.
 	sums := manysha.Get()
 	defer sums.Done()
 	var lengths [pagesPerLock]int
 	for batch := range slices.Chunk(written, pagesPerLock) {
+		for _, page := range batch {
+			cacheline.FetchAll(p.live(page)[:])
+			cacheline.Fetch(&p.pageSums[page*sha256.Size])
+		}
 		p.lock()
 		for n, page := range batch {
 			lengths[n] = copy(room[n][:], f.page(i, page))

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/base/cells"
 )
 
@@ -74,16 +75,26 @@ func (t *FrozenTable) Read(b []byte, slot Slot) error {
 func (t *FrozenTable) Changed() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		last, widthBits := -1, bits.TrailingZeros(uint(t.Width))
-		for first := int64(0); first < int64(t.Len); first += PageSize >> widthBits {
-			offset := rowOffset(t.extents, widthBits, Slot(first))
-			for in := t.memory.parts[offset/PartSize].changed.in(pageAt(offset)); in != 0; in &= in - 1 {
-				slot := first + int64(bits.TrailingZeros64(in)*cells.Size>>widthBits)
-				if group := int(slot / GroupRows); group != last && slot < int64(t.Len) {
-					if last = group; !yield(group) {
-						return
+		for i, start := range t.extents {
+			before := int64(i) << extentBits // bytes of the table
+			end := start + min(1<<extentBits, int64(t.Len)<<widthBits-before)
+			for at := start; at < end; at += PartSize - at%PartSize { // An extent may lie in two parts.
+				part := at - at%PartSize
+				for cell := range t.memory.parts[at/PartSize].changed.cells(int(at-part)/cells.Size, int(min(PartSize, end-part)+cells.Size-1)/cells.Size) {
+					if group := int((before+part+int64(cell)*cells.Size-start)>>widthBits) / GroupRows; group != last {
+						if last = group; !yield(group) {
+							return
+						}
 					}
 				}
 			}
 		}
 	}
+}
+
+// Prefetch asks for the memory of a group that is about to be read.
+func (t *FrozenTable) Prefetch(group int) {
+	offset := t.offset(Slot(group * GroupRows))
+	rows := t.memory.parts[offset/PartSize].data[offset%PartSize:]
+	cacheline.FetchAll(rows[:min(len(rows), GroupRows*t.Width)])
 }

@@ -1,6 +1,10 @@
 package machine
 
-import "slices"
+import (
+	"slices"
+
+	"tally/internal/base/cacheline"
+)
 
 // savedPages holds the old pages that snapshots need. A busy ledger saves 40 MB of them a second,
 // so their room is used again, and not left to the collector.
@@ -50,6 +54,10 @@ func (s *savedPages) add(p *part, page int) {
 	p.mu.Lock()
 	p.saved = savedList{note, p.saved.count + 1}
 	p.mu.Unlock()
+	if next := s.filled + 1; next < slabPages { // Taking the lock waits for every write, so their room should be at hand.
+		cacheline.FetchAll(last.pages[next][:])
+		cacheline.Fetch(&last.notes[next])
+	}
 }
 
 func (s *savedPages) take() *slab {

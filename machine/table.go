@@ -105,7 +105,8 @@ func rowOffset(extents []int64, widthBits int, slot Slot) int64 {
 
 // Read gives a row, to look at until the next write.
 func (t *Table) Read(slot Slot) []byte {
-	return t.memory.Read(rowOffset(t.extents, t.widthBits, slot), 1<<t.widthBits)
+	offset, width := rowOffset(t.extents, t.widthBits, slot), 1<<(t.widthBits&63)
+	return t.memory.partAt(offset).data[uint64(offset)%PartSize:][:width:width]
 }
 
 // Write gives a row, to change before the next snapshot.
@@ -113,7 +114,10 @@ func (t *Table) Write(slot Slot) []byte {
 	if s := t.owner; t.provable && !t.deferred && s.noting {
 		s.written = append(s.written, Place{t, slot})
 	}
-	return t.memory.Write(rowOffset(t.extents, t.widthBits, slot), 1<<t.widthBits)
+	offset, width := rowOffset(t.extents, t.widthBits, slot), 1<<(t.widthBits&63)
+	p := t.memory.partAt(offset)
+	t.memory.touch(p, offset, width)
+	return p.data[uint64(offset)%PartSize:][:width:width]
 }
 
 // GroupRows is how many neighbouring rows are hashed again when one changes. No hash below a group is kept.

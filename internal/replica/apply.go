@@ -3,6 +3,7 @@ package replica
 import (
 	"sync"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -13,6 +14,8 @@ const (
 	earlyEvery = 256
 	// With under leastAfter entries left to apply, the block would only wait for that.
 	leastAfter = 96
+	// headBytes of an entry hold its submitter and a usual command.
+	headBytes = 96
 )
 
 var spareOutcomes = sync.Pool{New: func() any { return new(state.Outcomes) }}
@@ -27,7 +30,10 @@ func (s *instance) applyBlock(b verify.Block, early store.Early) ([][]byte, erro
 	var e verify.Entry
 	for n := range b.Runs {
 		run := &b.Runs[n]
-		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
+		command := func(i int) (verify.Kind, []byte) {
+			cacheline.FetchAll(run.Raw(i)[:min(len(run.Raw(i)), headBytes)])
+			return run.Kind(i), run.Command(i)
+		}
 		for i := range s.lookahead.Over(s.applier.Machine(), run.Len(), command) {
 			leaf := s.decoder.Decode(&e, run, i)
 			s.r.watch.busy.Store(index + 1)

@@ -34,6 +34,7 @@ type bank struct {
 	cfg     replica.Config
 	replica *replica.Replica
 	log     *logtest.Log
+	random  *rand.Rand
 	zipf    *rand.Zipf
 }
 
@@ -42,7 +43,8 @@ const bankAccounts = 10_000_000
 func ownerOf(account uint64) string { return "bank-" + strconv.Itoa(int(account/ledger.MaxOpen%100)) }
 
 func newBank(b *testing.B) *bank {
-	k := &bank{log: logtest.New("bank"), zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, bankAccounts-1)}
+	k := &bank{log: logtest.New("bank"), random: rand.New(rand.NewPCG(1, 1))}
+	k.zipf = rand.NewZipf(k.random, 1.1, 1, bankAccounts-1)
 	k.cfg = replica.Config{
 		Genesis: k.log.Genesis, FS: disk.OS{}, Dir: b.TempDir(), Machine: ledger.Factory,
 		MarkDir: marktest.Dir(b), Logger: slog.New(slog.DiscardHandler), CheckpointEvery: time.Millisecond,
@@ -79,10 +81,21 @@ func (k *bank) awaitHashes(count int) {
 	}
 }
 
+// fillNotes takes the ledger to its bound on remembered payments, where a busy one always is.
+func (k *bank) fillNotes() {
+	for i := range uint64(1100) {
+		legs := make(ledger.Legs, 1000)
+		for n := range legs {
+			legs[n] = ledger.Transfer{From: i % 100 * ledger.MaxOpen, To: bankAccounts - 1 - uint64(n), Amount: int64(i + 1)}
+		}
+		logtest.Must(k.replica.Accept(k.block(1, func(uint64) (string, ledger.Command) { return ownerOf(legs[0].From), legs }), nil))
+	}
+}
+
 func (k *bank) transfers(n int) verify.Block {
 	next := func() uint64 { return k.zipf.Uint64() * 2654435761 % bankAccounts }
 	return k.block(n, func(uint64) (string, ledger.Command) {
-		t := ledger.Transfer{From: next(), To: next(), Amount: 1}
+		t := ledger.Transfer{From: next(), To: next(), Amount: 1 + k.random.Int64N(1000)}
 		return ownerOf(t.From), t
 	})
 }
@@ -99,7 +112,7 @@ func cpu(clock int32, work func()) time.Duration {
 // BenchmarkFollow is all that a node does with a second of the log once it has the bytes. It reports the CPU time
 // of an entry in all, and in each stage that runs on one goroutine. Run it with -benchtime 5x.
 func BenchmarkFollow(b *testing.B) {
-	for _, load := range []struct{ rate, perBlock int }{{40_000, 40}, {40_000, 320}, {400_000, 1000}} {
+	for _, load := range []struct{ rate, perBlock int }{{40_000, 40}, {40_000, 640}, {400_000, 1000}} {
 		b.Run(fmt.Sprintf("rate=%d/block=%d", load.rate, load.perBlock), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -107,6 +120,7 @@ func BenchmarkFollow(b *testing.B) {
 			stage := func(name string, work func()) {
 				pprof.Do(b.Context(), pprof.Labels("stage", name), func(context.Context) { spent[name] += cpu(unix.CLOCK_THREAD_CPUTIME_ID, work) })
 			}
+			k.fillNotes()
 			logtest.Must(k.replica.Accept(k.checkpoint(), nil))
 			k.awaitHashes(1)
 			for second := 0; b.Loop(); second++ {
@@ -114,6 +128,7 @@ func BenchmarkFollow(b *testing.B) {
 				for range load.rate / load.perBlock {
 					blocks = append(blocks, k.transfers(load.perBlock))
 				}
+				runtime.GC() // The garbage so far is the test's.
 				spent["all"] += cpu(unix.CLOCK_PROCESS_CPUTIME_ID, func() {
 					for i, block := range blocks {
 						testkit.Must(b, k.cfg.Store.Ready())

@@ -265,7 +265,11 @@ func arrange(lines []verify.Line) error {
 	if len(lines) > verify.MaxLines {
 		return fmt.Errorf("the state machine gave %d lines, and the limit is %d", len(lines), verify.MaxLines)
 	}
-	slices.SortFunc(lines, func(a, b verify.Line) int { return cmp.Compare(a.Account, b.Account) })
+	if len(lines) > 2 {
+		slices.SortFunc(lines, func(a, b verify.Line) int { return cmp.Compare(a.Account, b.Account) })
+	} else if len(lines) == 2 && lines[0].Account > lines[1].Account {
+		lines[0], lines[1] = lines[1], lines[0]
+	}
 	for i := 1; i < len(lines); i++ {
 		if lines[i-1].Covers(lines[i].Account) {
 			return fmt.Errorf("the state machine gave two lines for account %d", lines[i].Account)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tally/internal/base/cacheline"
 	"tally/machine"
 	"tally/verify"
 )
@@ -104,12 +105,11 @@ type graft struct {
 // grafter is the room in which trees get new rows. It works a level at a time, so that
 // the misses in the cache overlap on the way down, and the hashes on the way up.
 type grafter struct {
-	rows    [][]byte
-	sprigs  [][]sprig // by table
-	spare   []sprig
-	levels  [verify.SparseHeight + 1][]graft
-	salt    verify.Salt
-	touched byte // keeps the compiler from dropping the reads that fill the cache
+	rows   [][]byte
+	sprigs [][]sprig // by table
+	spare  []sprig
+	levels [verify.SparseHeight + 1][]graft
+	salt   verify.Salt
 }
 
 // with returns the tree that also has some sprigs, which are in the order of their slots, and its root. The tree must lie in the arena.
@@ -148,7 +148,8 @@ func (g *grafter) descend(a *arena, height int, sprigs []sprig) {
 	for grafts := range slices.Chunk(g.levels[height], together) {
 		for _, at := range grafts {
 			if old := at.child(); old != 0 {
-				g.touched += a.at(old)[0]
+				n := node(a.at(old))
+				cacheline.FetchAll(n[:nodeSize(n.branches())])
 			}
 		}
 		for _, at := range grafts {
@@ -161,7 +162,13 @@ func (g *grafter) descend(a *arena, height int, sprigs []sprig) {
 			n := widen(a, at.link, written)
 			for from := at.from; written != 0; written &= written - 1 {
 				branch := bits.TrailingZeros8(written)
-				below, from = append(below, graft{n.link(n.place(branch)), from, ends[branch]}), ends[branch]
+				child := n.link(n.place(branch))
+				if height == 1 {
+					cacheline.Fetch(&g.rows[sprigs[from].row][0])
+				} else if old := child.child(); old != 0 {
+					cacheline.Fetch(&a.at(old)[0])
+				}
+				below, from = append(below, graft{child, from, ends[branch]}), ends[branch]
 			}
 		}
 	}

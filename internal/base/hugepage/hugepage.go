@@ -7,8 +7,12 @@ import "unsafe"
 // Make is make([]T, n) in huge pages, where the system has them. The collector frees it as any other slice.
 func Make[T any](n int) []T {
 	table := make([]T, n)
-	if size := n * int(unsafe.Sizeof(*new(T))); size >= pageSize {
-		advise(unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), size))
+	if size := uintptr(n) * unsafe.Sizeof(*new(T)); size >= pageSize {
+		start := unsafe.Pointer(&table[0])
+		skipped := -uintptr(start) % pageSize // Only whole huge pages are the table's alone.
+		if whole := (size - skipped) / pageSize * pageSize; whole > 0 {
+			advise(unsafe.Slice((*byte)(unsafe.Add(start, skipped)), whole))
+		}
 	}
 	return table
 }
