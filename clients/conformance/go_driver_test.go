@@ -14,8 +14,13 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tally/client"
+	"tally/internal/api/gen/tallyv1"
+	"tally/internal/api/ledgerfields"
 	"tally/internal/node/config"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
@@ -57,13 +62,24 @@ func (d *goDriver) serve(r request) answer {
 	case "connect":
 		return d.connect(r)
 	case "pay":
-		return c.pay(ctx, r)
+		return c.book(ctx, r, r.command())
+	case "execute":
+		var fields tallyv1.LedgerCommand
+		testkit.Must(d.t, proto.Unmarshal(r.Command, &fields))
+		command, err := ledgerfields.Read(&fields)
+		if err != nil {
+			return answer{Error: invalid, Message: err.Error()}
+		}
+		r.Memo = fields.GetMemo()
+		return c.book(ctx, r, command)
+	case "history":
+		return c.history(ctx, r)
 	case "balance":
 		b, err := c.Balance(ctx, r.Account, client.Freshness{MinIndex: r.MinIndex, Barrier: r.MinIndex == 0})
 		if err != nil {
 			return failed(err)
 		}
-		return answer{Index: b.Verified.Index, Account: account{b.Number, b.Owner, b.Asset, b.Balance, b.Held, b.Credit, b.Issuing, b.Frozen, b.Closed, b.Last}}
+		return answer{Index: b.Verified.Index, Text: b.Verified.Branch, Account: account{b.Number, b.Owner, b.Asset, b.Balance, b.Held, b.Credit, b.Issuing, b.Frozen, b.Closed, b.Last}}
 	case "asset":
 		return c.asset(ctx, r.Account)
 	case "follow":
@@ -112,7 +128,7 @@ func (d *goDriver) connect(r request) answer {
 	}
 	timeout := time.Duration(r.TimeoutMS) * time.Millisecond
 	options := client.Config{
-		Trust: logtest.Must(client.NewTrust(party.Genesis)), Credentials: party.Credentials, Nodes: settings.Learners, Dial: party.Dial, Patience: timeout,
+		Trust: logtest.Must(client.NewTrust(party.Genesis)), Credentials: party.Credentials, Nodes: settings.Learners, Branches: settings.Branches, Dial: party.Dial, Patience: timeout,
 	}
 	c := goClient{timeout: timeout}
 	if c.payer, err = client.New(options); errors.Is(err, client.ErrDenied) {
@@ -141,7 +157,7 @@ func (p payment) command() ledger.Command {
 	return ledger.Referenced{Reference: reference, After: p.After, Command: ledger.Transfer{From: p.From, To: p.To, Amount: p.Amount, Payee: p.Payee, Asset: p.Asset}}
 }
 
-func (c goClient) pay(ctx context.Context, r request) answer {
+func (c goClient) book(ctx context.Context, r request, command ledger.Command) answer {
 	if c.payer == nil {
 		return failed(client.ErrDenied)
 	}
@@ -149,7 +165,7 @@ func (c goClient) pay(ctx context.Context, r request) answer {
 	if r.Under != "" && id.UnmarshalText([]byte(r.Under)) != nil {
 		return failed(client.ErrInvalid)
 	}
-	booking, err := c.payer.BookAs(ctx, id, r.command(), r.Memo)
+	booking, err := c.payer.BookAs(ctx, id, command, r.Memo)
 	switch code := booking.Outcome.Code; {
 	case errors.Is(err, client.ErrUnknown) && meansNotSaved(err):
 		return answer{Error: bug, Message: "an unknown outcome also says that nothing was saved: " + err.Error()}
@@ -168,7 +184,7 @@ func (c goClient) pay(ctx context.Context, r request) answer {
 	case !r.File:
 		return answer{Index: booking.Index}
 	}
-	sent := client.Command{ID: booking.ID, Data: r.command().Encode(), Attachment: []byte(r.Memo)}
+	sent := client.Command{ID: booking.ID, Data: command.Encode(), Attachment: []byte(r.Memo)}
 	file := logtest.Must(c.Trust().Evidence(client.Record{Entry: sent.Entry(c.payer.Name()), Receipt: booking.Receipt}))
 	return answer{Index: booking.Index, Text: string(logtest.Must(json.Marshal(file)))}
 }
@@ -217,17 +233,36 @@ func (f goFollower) posting() answer {
 	}
 	a := answer{Index: posting.Index, Text: fmt.Sprintf("%v:%d", f.cluster, posting.Index+1)}
 	for _, number := range slices.Sorted(maps.Keys(posting.Movements)) {
-		m := posting.Movements[number]
-		_, reference := ledger.Unwrap(m.Step.Command)
-		counterparty := ""
-		if m.Counterparty != nil {
-			counterparty = strconv.FormatUint(*m.Counterparty, 10)
-		}
-		a.Movements = append(a.Movements, movement{
-			number, m.Time.UnixMilli(), m.Step.Change, m.Balance, m.Held, m.Hidden, m.Entry.Submitter, reference.Text, counterparty, string(m.Entry.Attachment),
-		})
+		a.Movements = append(a.Movements, describe(number, posting.Movements[number]))
 	}
 	return a
+}
+
+func describe(account uint64, m client.Movement) movement {
+	_, reference := ledger.Unwrap(m.Step.Command)
+	counterparty := ""
+	if m.Counterparty != nil {
+		counterparty = strconv.FormatUint(*m.Counterparty, 10)
+	}
+	return movement{account, m.Time.UnixMilli(), m.Step.Change, m.Balance, m.Held, m.Hidden, m.Entry.Submitter, reference.Text, counterparty, string(m.Entry.Attachment)}
+}
+
+func (c goClient) history(ctx context.Context, r request) (a answer) {
+	for query := (client.HistoryQuery{Account: r.Account, Memos: true}); ; {
+		page, err := c.History(ctx, query, client.Freshness{MinIndex: r.MinIndex, Barrier: r.MinIndex == 0})
+		if err != nil {
+			return failed(err)
+		}
+		for _, m := range page.Movements {
+			if m.Index >= r.Index {
+				a.Movements = append(a.Movements, describe(r.Account, m))
+			}
+		}
+		if query.Start = page.Next; page.Next == nil {
+			slices.Reverse(a.Movements)
+			return a
+		}
+	}
 }
 
 func (c goClient) load(ctx context.Context, r request) answer {

@@ -10,8 +10,10 @@ type request struct {
 	TimeoutMS int64  `json:"timeout_ms,string,omitempty"`
 
 	payment
-	Under string `json:"under,omitempty"`
-	File  bool   `json:"file,omitempty"`
+	// Command is a LedgerCommand, as protobuf.
+	Command []byte `json:"command,omitempty"`
+	Under   string `json:"under,omitempty"`
+	File    bool   `json:"file,omitempty"`
 
 	Account  uint64   `json:"account,string,omitempty"`
 	MinIndex uint64   `json:"min_index,string,omitempty"`

@@ -47,6 +47,6 @@ func (n *node) newEnrolment() *enrolment.Service {
 		config.Amend, config.Hear = n.voter.Amend, n.hearStranger
 	}
 	service := enrolment.New(config)
-	n.api.Standing = service.Standing
+	n.api.Standing, n.api.Credentials = service.Standing, n.Credentials
 	return service
 }

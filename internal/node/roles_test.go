@@ -36,6 +36,7 @@ var allowed = map[string]pki.Roles{
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
 	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers, "LedgerService/SeekHistory": readers, "LedgerService/FindTime": readers,
 	"LedgerService/Follow":        readers,
+	"LedgerService/CheckBranch":   pki.OfOwner,
 	"LedgerService/FindReference": readers, "LedgerService/GetHold": readers, "LedgerService/GetMandate": readers, "LedgerService/GetAsset": readers, "LedgerService/ListAccounts": readers,
 	"LogService/Lookup": readers, "LogService/Query": readers,
 	// These ask for entry 0, which no client submitted.

@@ -10,7 +10,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -22,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
 import tally.client.Asset;
 import tally.client.Balance;
 import tally.client.Follower;
+import tally.client.History;
 import tally.client.Movement;
 import tally.client.Payment;
 import tally.client.Posting;
@@ -29,8 +32,10 @@ import tally.client.Receipt;
 import tally.client.RefusedException;
 import tally.client.RetryableException;
 import tally.client.Tally;
+import tally.client.TallyException;
 import tally.client.UnknownOutcomeException;
 import tally.client.UnverifiedException;
+import tally.v1.LedgerCommandOuterClass.LedgerCommand;
 import tally.verify.ProofException;
 
 /** Lets the conformance suite use the Java client, as clients/conformance/README.md describes. */
@@ -77,15 +82,23 @@ public final class Driver {
       case "connect":
         HANDLES.put(r.number("id"), Tally.connect(Path.of(r.text("folder")), Duration.ofMillis(r.number("timeout_ms"))));
         return Map.of();
-      case "pay":
-        Receipt receipt = ((Tally) handle).pay(payment(r), r.has("under") ? UUID.fromString(r.text("under")) : null);
+      case "pay", "execute":
+        UUID id = r.has("under") ? UUID.fromString(r.text("under")) : null;
+        Receipt receipt = r.text("op").equals("pay") ? ((Tally) handle).pay(payment(r), id)
+            : ((Tally) handle).execute(LedgerCommand.parseFrom(r.bytes("command")), id);
         return Map.of("index", receipt.index(), "duplicate", receipt.duplicate(), "text", r.has("file") ? receipt.toJson() : "");
       case "balance":
-        Tally tally = (Tally) handle;
-        Balance b = r.has("min_index") ? tally.balance(r.number("account"), r.number("min_index")) : tally.balance(r.number("account"));
+        Balance b = balance((Tally) handle, r);
         return Map.of("index", b.verifiedIndex(), "account", Map.of("number", Long.toUnsignedString(b.account()), "owner", b.owner(),
             "asset", b.asset(), "balance", b.balance(), "held", b.held(), "credit", b.credit(), "issuing", b.issuing(),
-            "frozen", b.frozen(), "closed", b.closed(), "last", b.lastIndex()));
+            "frozen", b.frozen(), "closed", b.closed(), "last", b.lastIndex()), "text", b.branch());
+      case "history":
+        History history = ((Tally) handle).history(balance((Tally) handle, r), r.number("index"));
+        List<Object> movements = new ArrayList<>();
+        for (Movement m = history.next(); m != null; m = history.next()) {
+          movements.add(describe(m));
+        }
+        return Map.of("movements", movements);
       case "asset":
         Asset asset = ((Tally) handle).asset(r.number("account"));
         return Map.of("text", asset.code(), "decimals", asset.decimals().isPresent() ? String.valueOf(asset.decimals().getAsInt()) : "");
@@ -103,6 +116,10 @@ public final class Driver {
       default:
         throw new UnsupportedOperationException(r.text("op"));
     }
+  }
+
+  private static Balance balance(Tally tally, Request r) throws TallyException {
+    return r.has("min_index") ? tally.balance(r.number("account"), r.number("min_index")) : tally.balance(r.number("account"));
   }
 
   private static Payment payment(Request r) {

@@ -1,9 +1,10 @@
 // Lets the conformance suite use the Node client, as clients/conformance/README.md describes.
 import { createInterface } from 'node:readline';
 import { setImmediate as turn, setTimeout as sleep } from 'node:timers/promises';
-import { fromBinary } from '@bufbuild/protobuf';
-import { type Payment, type Posting, RefusedError, RetryableError, Tally, UnknownOutcomeError, UnverifiedError } from 'tally-client';
+import { fromBinary, toJson } from '@bufbuild/protobuf';
+import { type Command, type Movement, type Payment, type Posting, RefusedError, RetryableError, Tally, UnknownOutcomeError, UnverifiedError } from 'tally-client';
 import { EntrySchema, StateProofSchema } from 'tally-client/v1/common';
+import { LedgerCommandSchema } from 'tally-client/v1/ledger_command';
 import { BarrierResponseSchema, SubmitResponseSchema, TailResponseSchema } from 'tally-client/v1/log';
 import { LineProofSchema, OutcomeProofSchema, RowProofSchema } from 'tally-client/v1/proof';
 import { parseNote } from 'tally-client/verify/certificate';
@@ -59,6 +60,8 @@ function payment({ from, to, amount, reference = '', date_ms, payee, asset, memo
   return { from: big(from), to: big(to), amount: big(amount), reference, date, payee, asset, memo, after: big(after) };
 }
 
+const describe = (m: Movement): object => ({ ...m, time_ms: `${m.time.getTime()}`, attachment: undefined });
+
 async function load(tally: Tally, r: Request): Promise<number[]> {
   const waits: Promise<number>[] = [];
   const [fields, window, gap, start] = [payment(r), Number(r.window), Number(r.gap_ns ?? 0) / 1e6, performance.now()];
@@ -81,13 +84,20 @@ async function run(r: Request): Promise<object> {
     case 'connect':
       handles.set(r.id, new Tally(r.folder!, { timeout: Number(r.timeout_ms) }));
       return {};
-    case 'pay': {
-      const receipt = await tally.pay({ ...payment(r), id: r.under });
+    case 'pay':
+    case 'execute': {
+      const command = toJson(LedgerCommandSchema, fromBinary(LedgerCommandSchema, raw(r.command))) as Command;
+      const receipt = await (r.op === 'pay' ? tally.pay({ ...payment(r), id: r.under }) : tally.execute({ ...command, id: r.under }));
       return { index: receipt.index, duplicate: receipt.duplicate, text: r.file && receipt.toFile() };
     }
     case 'balance': {
       const found = await tally.balance(big(r.account), { minIndex: big(r.min_index) || undefined });
-      return { index: found.verifiedIndex, account: { ...found, number: found.account, last: found.lastIndex } };
+      return { index: found.verifiedIndex, account: { ...found, number: found.account, last: found.lastIndex }, text: found.branch };
+    }
+    case 'history': {
+      const movements = [];
+      for await (const m of tally.history(big(r.account), { since: big(r.index), minIndex: big(r.min_index) || undefined })) movements.push(describe(m));
+      return { movements };
     }
     case 'asset': {
       const { code, decimals } = await tally.asset(big(r.account));
@@ -98,7 +108,7 @@ async function run(r: Request): Promise<object> {
       return {};
     case 'next': {
       const { index, cursor, movements } = (await follower.next()).value!;
-      return { index, text: cursor, movements: movements.map((m) => ({ ...m, time_ms: `${m.time.getTime()}`, attachment: undefined })) };
+      return { index, text: cursor, movements: movements.map(describe) };
     }
     case 'load':
       return { waits_us: await load(tally, r) };

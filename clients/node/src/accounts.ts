@@ -1,7 +1,7 @@
 // Turns updates into postings, with no gap and no repeat. An update proves each account either by its owner's chain,
 // which brings the movements too, or by its row. What a row shows to have moved is read from the account's history.
 import { isNode } from './credentials.js';
-import { history } from './history.js';
+import { MAX_PAGE, history } from './history.js';
 import { type Movement, type Posting, movement } from './movements.js';
 import type { Nodes } from './nodes.js';
 import { whole } from './payment.js';
@@ -9,7 +9,7 @@ import type { Entry } from './tally/v1/common_pb.js';
 import type { Line } from './tally/v1/proof_pb.js';
 import { type Link, type Update, type Updates, hidesEntry } from './updates.js';
 
-const [MAX_FOLLOWED, MAX_PAGE, BACKLOG_IN_MEMORY] = [100_000, 1000, 100_000];
+const [MAX_FOLLOWED, BACKLOG_IN_MEMORY] = [100_000, 100_000];
 
 /** What is proved of one account. */
 interface Account {
@@ -114,7 +114,7 @@ export class Accounts {
     const moved = this.#all.filter(({ owner, linked, last }) => this.next < until && owner && !linked && last >= this.next);
     const limit = Math.min(MAX_PAGE, Math.floor(BACKLOG_IN_MEMORY / moved.length));
     for (const { number, last } of moved) {
-      await refill(past, history(this.nodes, this.timeout, { account: number, floor: this.next, start: last, limit }), until);
+      await refill(past, history(this.nodes, () => this.nodes.readers(), this.timeout, { account: number, floor: this.next, start: last, limit }), until);
     }
     return past;
   }

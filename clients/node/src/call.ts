@@ -1,7 +1,7 @@
 import { randomUUID } from 'node:crypto';
 import { create } from '@bufbuild/protobuf';
 import { RetryableError, type TallyError, UnknownOutcomeError } from './errors.js';
-import { type Payment, encodePayment } from './payment.js';
+import type { Encoded } from './payment.js';
 import type { Receipt, SavedEntry } from './receipt.js';
 import { Kind } from './tally/v1/common_pb.js';
 import { type Command, CommandSchema } from './tally/v1/submit_pb.js';
@@ -31,9 +31,9 @@ export class Call {
   saved: SavedEntry | undefined;
   result = EMPTY;
 
-  constructor(payment: Payment, submitter: string, readonly resolve: (receipt: Receipt) => void, readonly reject: (error: unknown) => void) {
-    const [[data, attachment], id] = [encodePayment(payment), payment.id?.toLowerCase() ?? newId()];
-    this.sent = payment.id !== undefined; // An earlier call may have sent it.
+  constructor({ data, attachment, id: given }: Encoded, submitter: string, readonly resolve: (receipt: Receipt) => void, readonly reject: (error: unknown) => void) {
+    const id = given?.toLowerCase() ?? newId();
+    this.sent = given !== undefined; // An earlier call may have sent it.
     this.size = data.length + attachment.length;
     if (this.size > MAX_PAYLOAD) throw new RangeError('a payment with its memo may have at most 1 MiB');
     this.leaf = leaf(parseId(id), Kind.COMMAND, submitter, data, digestOf(attachment));

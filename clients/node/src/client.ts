@@ -1,20 +1,22 @@
 import { type Asset, readAsset } from './asset.js';
 import { Call } from './call.js';
+import { type Command, encodeCommand } from './commands.js';
 import { Dialer } from './dialer.js';
 import { RefusedError, messageOf } from './errors.js';
 import { Follower } from './follower.js';
+import { MAX_PAGE, history } from './history.js';
 import { lookOut } from './lookout.js';
-import type { Posting } from './movements.js';
+import type { Movement, Posting } from './movements.js';
 import { Nodes } from './nodes.js';
 import { Payer } from './payer.js';
-import { type Payment, whole } from './payment.js';
+import { type Encoded, type Payment, encodePayment, whole } from './payment.js';
 import { readBalance } from './reads.js';
 import type { Receipt } from './receipt.js';
 import { Router } from './router.js';
 import type { Balance } from './rows.js';
 import { readSettings } from './settings.js';
 
-/** A member's connection to a cluster. It returns only what two voters have signed. Make one, and share it. */
+/** A member's connection to a cluster. It returns only what two voters have signed, or what its own branch says. Make one, and share it. */
 export class Tally {
   readonly #timeout: number;
   readonly #nodes: Nodes;
@@ -40,9 +42,18 @@ export class Tally {
    * It fails with RefusedError, with RetryableError if the payment was never sent, or with UnknownOutcomeError.
    */
   pay(payment: Payment): Promise<Receipt> {
+    return this.#send(() => encodePayment(payment));
+  }
+
+  /** Books any command of the ledger. It ends as pay does. */
+  execute(command: Command): Promise<Receipt> {
+    return this.#send(() => encodeCommand(command));
+  }
+
+  #send(encode: () => Encoded): Promise<Receipt> {
     return new Promise((resolve, reject) => {
       const { name, roles } = this.#nodes.dialer.credentials.identity;
-      const call = new Call(payment, name, resolve, reject);
+      const call = new Call(encode(), name, resolve, reject);
       try {
         this.#nodes.checkUsable();
         if (!roles.includes('client')) throw new RefusedError('denied', `${name} cannot pay: that takes the role client`);
@@ -62,9 +73,16 @@ export class Tally {
   async balance(account: bigint, { minIndex }: { minIndex?: bigint } = {}): Promise<Balance> {
     whole('an account', account);
     whole('an index', minIndex ?? 0n);
-    const found = await this.#nodes.ask(this.#nodes.readers(), this.#timeout, (node) => readBalance(node, account, minIndex));
+    const found = await this.#nodes.ask(this.#nodes.branchesFirst(), this.#timeout, (node) => readBalance(node, account, minIndex));
     if (!found) throw new RefusedError('no_account', `account ${account} is not open`);
     return found;
+  }
+
+  /** Yields an account's movements from an index on, oldest first. They end with the state that balance would give. */
+  async *history(account: bigint, { since = 0n, minIndex }: { since?: bigint; minIndex?: bigint } = {}): AsyncGenerator<Movement, void> {
+    const { lastIndex } = await this.balance(account, { minIndex });
+    if (whole('an index', since) > lastIndex) return;
+    yield* history(this.#nodes, () => this.#nodes.branchesFirst(), this.#timeout, { account, floor: since, start: lastIndex, limit: MAX_PAGE });
   }
 
   /**

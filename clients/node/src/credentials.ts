@@ -25,6 +25,7 @@ export interface Identity {
 
 interface Loaded {
   identity: Identity;
+  certificate: Buffer;
   context: SecureContext;
   /** The Unix time of each revocation, by serial number. */
   revoked: Map<bigint, number>;
@@ -71,6 +72,10 @@ export class Credentials {
     return this.#loaded.identity;
   }
 
+  get certificate(): Buffer {
+    return this.#loaded.certificate;
+  }
+
   context(): SecureContext {
     try {
       this.#loaded = this.#load(this.#loaded);
@@ -87,12 +92,13 @@ export class Credentials {
     if (before && this.#texts === own + authorities + learned) return before;
     this.#texts = own + authorities + learned;
     try {
-      const identity = identityOf(new X509Certificate(own));
+      const certificate = new X509Certificate(own);
+      const identity = identityOf(certificate);
       if (before && before.identity.name !== identity.name) throw new Error(`it is now that of ${identity.name}`);
       const roots = blocks(authorities, 'CERTIFICATE').map((der) => new X509Certificate(der).toString());
       if (roots.length === 0) throw new Error('there is no authority');
       const context = createSecureContext({ cert: own, key: own, ca: roots, minVersion: 'TLSv1.3' });
-      return { identity, context, revoked: revocations(authorities, learned) };
+      return { identity, certificate: certificate.raw, context, revoked: revocations(authorities, learned) };
     } catch (cause) {
       throw new Error(`cannot use ${credential} with ${ca} and any trust.json beside it: ${messageOf(cause)}`, { cause });
     }

@@ -17,9 +17,11 @@ const HTTP = 'http/1.1';
 export interface Target {
   readonly address: string;
   readonly voter?: string;
+  /** The owner's own branch answers there. */
+  readonly branch?: boolean;
 }
 
-export const nameOf = ({ address, voter }: Target): string => (voter ? `${voter} at ${address}` : address);
+export const nameOf = ({ address, voter, branch }: Target): string => (voter || branch ? `${voter ?? 'the branch'} at ${address}` : address);
 
 function split(address: string): { host: string; port: number } {
   const colon = address.lastIndexOf(':');
@@ -51,9 +53,11 @@ export class Dialer {
     }
   }
 
-  async #authenticate({ address, voter }: Target, protocol: string, patience: number): Promise<Frames> {
+  async #authenticate({ address, voter, branch }: Target, protocol: string, patience: number): Promise<Frames> {
     const way = this.settings.proxy ? { socket: await through(new URL(this.settings.proxy), address, patience) } : split(address);
-    const socket = connect({ ...way, secureContext: this.credentials.context(), ALPNProtocols: [protocol], checkServerIdentity: () => undefined });
+    // A branch's handshake still proves its key, which BranchKey then judges.
+    const checks = { rejectUnauthorized: !branch, checkServerIdentity: () => undefined };
+    const socket = connect({ ...way, ...checks, secureContext: this.credentials.context(), ALPNProtocols: [protocol] });
     const frames = new Frames(socket.setNoDelay());
     this.#open.add(frames);
     // Whoever reads gets the error too.
@@ -62,8 +66,10 @@ export class Dialer {
     try {
       if (this.closed) throw new Error('the client is closed');
       await once(socket, 'secureConnect');
-      const peer = this.credentials.judge(socket.getPeerX509Certificate()!);
-      if (voter && !(peer.name === voter && peer.roles.includes('voter'))) throw new Error(`${peer.name} answers there, and not that voter`);
+      const certificate = socket.getPeerX509Certificate()!;
+      frames.certificate = certificate.raw;
+      const peer = branch ? undefined : this.credentials.judge(certificate);
+      if (peer && voter && !(peer.name === voter && peer.roles.includes('voter'))) throw new Error(`${peer.name} answers there, and not that voter`);
       if (protocol !== HTTP) await this.#greet(frames);
       return frames;
     } catch (error) {

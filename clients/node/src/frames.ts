@@ -7,6 +7,8 @@ const MAX_ANSWER = 16 << 20;
 export class Frames {
   /** If it is set, how many milliseconds a read may wait for a byte. */
   silence = 0;
+  /** That of the far end, in DER, once the handshake has shown it. */
+  certificate: Buffer = Buffer.alloc(0);
   readonly #chunks: AsyncIterator<Buffer, undefined>;
   #unread: Buffer = Buffer.alloc(0);
 

@@ -1,14 +1,14 @@
 // Describes proved lines, from the bytes of the commands that made them.
+import { HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER } from './commands.js';
 import { IN_ASSETS, REFERENCED, RETRY, TRANSFER } from './payment.js';
 import type { Entry } from './tally/v1/common_pb.js';
 import type { Line } from './tally/v1/proof_pb.js';
 import { Decoder, EMPTY, view } from './verify/wire.js';
 
-const [LEGS, HOLD, RETURN] = [3, 4, 8];
-const OPENS = [1, 26];
-const ENDS_OF_HOLDS = [5, 6, 20, 21];
+const OPENS = [OPEN, OPEN_TO_BE_INVITED];
+const ENDS_OF_HOLDS = [POST, VOID, POST_OF_PLACER, VOID_OF_PLACER];
 /** The bytes before the command, in a file's line and in a run's. */
-const LINE_HEADS: Record<number, number> = { 16: 44, 18: 16 };
+const LINE_HEADS: Record<number, number> = { 16: 44, [RUN_LINE]: 16 };
 const HOLD_ACCOUNTS_IN_RESULT = 18;
 
 /** What one entry did to one account. The balance and the held amount are those after it. */

@@ -1,5 +1,6 @@
 // The reads of one node, which share a connection of tally-read/1.
 import { type DescMessage, type DescMethodUnary, type MessageInitShape, type MessageShape, create, fromBinary, toBinary } from '@bufbuild/protobuf';
+import type { BranchKey } from './branch-key.js';
 import type { Dialer, Target } from './dialer.js';
 import type { Frames } from './frames.js';
 import type { StateProof } from './tally/v1/common_pb.js';
@@ -60,7 +61,7 @@ export class Node {
   #session: Session | undefined;
   #dialling: Promise<Session> | undefined;
 
-  constructor(readonly target: Target, private readonly dialer: Dialer, readonly trust: Trust) {}
+  constructor(readonly target: Target, private readonly dialer: Dialer, readonly trust: Trust, private readonly key: BranchKey) {}
 
   async #connect(): Promise<Session> {
     if (this.#session && !this.#session.frames.socket.destroyed) return this.#session;
@@ -73,6 +74,12 @@ export class Node {
 
   async call<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, fields: MessageInitShape<I>): Promise<MessageShape<O>> {
     const [session, request] = [await this.#connect(), toBinary(method.input, create(method.input, fields))];
+    if (this.target.branch && !session.frames.certificate.equals(this.dialer.credentials.certificate)) {
+      await this.key.check(session.frames.certificate).catch((error: unknown) => {
+        this.tryAnotherConnection(); // The branch may have a newer key.
+        throw error;
+      });
+    }
     return fromBinary(method.output, await session.call(`/${method.parent.typeName}/${method.name}`, request));
   }
 

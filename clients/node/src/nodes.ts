@@ -1,13 +1,15 @@
 // Chooses the nodes that a read goes to, and turns to the next when one fails, lies or is slow.
 import { isDeepStrictEqual } from 'node:util';
+import { BranchKey } from './branch-key.js';
 import { type Dialer, type Target, nameOf } from './dialer.js';
 import { RefusedError, RetryableError, UnverifiedError, describe, messageOf } from './errors.js';
 import { Node, NodeError, OUT_OF_RANGE, PERMISSION_DENIED, UNAVAILABLE } from './node.js';
+import { LedgerService } from './tally/v1/ledger_pb.js';
 import { Trust } from './verify/trust.js';
 import { ProofError, RetiredError } from './verify/wire.js';
 
 export const PAUSE = 100;
-const [HEDGE, HELD_UP_AFTER] = [250, 1000];
+const [HEDGE, HELD_UP_AFTER, KEY_PATIENCE] = [250, 1000, 2000];
 
 /** One node's part in a read. It returns only what it has verified. */
 type Question<T> = (node: Node) => Promise<T>;
@@ -45,9 +47,17 @@ export class Nodes {
   }
 
   node(target: Target): Node {
-    const node = this.#known.get(nameOf(target)) ?? new Node(target, this.dialer, this.trust);
+    const node = this.#known.get(nameOf(target)) ?? new Node(target, this.dialer, this.trust, new BranchKey((shown) => this.#isOwnKey(shown)));
     this.#known.set(nameOf(target), node);
     return node;
+  }
+
+  #isOwnKey(certificate: Buffer): Promise<boolean> {
+    return this.askTwoVoters(KEY_PATIENCE, async (node) => (await node.call(LedgerService.method.checkBranch, { certificate })).valid);
+  }
+
+  branchesFirst(): Target[] {
+    return [...this.dialer.settings.branches.map((address) => ({ address, branch: true })), ...this.readers()];
   }
 
   voters(): Target[] {
@@ -78,7 +88,7 @@ export class Nodes {
 
   #inTurn(targets: Target[]): Target[] {
     const first = Math.max(0, targets.map(nameOf).indexOf(this.#favourite));
-    return [...targets.slice(first), ...targets.slice(0, first)];
+    return [...targets.slice(first), ...targets.slice(0, first)].sort((a, b) => Number(!a.branch) - Number(!b.branch));
   }
 
   checkUsable(): void {

@@ -1,5 +1,5 @@
 // The bytes of a payment, as docs/ledger-formats.md gives them.
-import { concat, i64, sized, text, u64, u8, utf8 } from './verify/wire.js';
+import { i64, sized, text, u64, u8, utf8 } from './verify/wire.js';
 
 const UNDATED = -62_135_596_800_000n;
 const MAX_REFERENCE = 128;
@@ -41,21 +41,64 @@ export function unicode(what: string, value: string): Buffer {
   return utf8(value);
 }
 
-export function encodePayment(payment: Payment): [command: Buffer, memo: Buffer] {
+export function check(condition: unknown, message: string): asserts condition {
+  if (!condition) throw new RangeError(message);
+}
+
+export function referenceText(what: string, value: string): Buffer {
+  const bytes = unicode(what, value);
+  const fits = bytes.length && bytes.length <= MAX_REFERENCE && !/^ | $/.test(value) && !bytes.some((byte) => byte < 0x20 || byte === 0x7f);
+  check(fits, `${what} must have 1 to 128 bytes, no control character, and no space at either end`);
+  return sized(bytes);
+}
+
+export function nameText(what: string, value: string): Buffer {
+  check(/^[a-z0-9][\w.@-]{0,63}$/i.test(value), `${what} must be a name of 1 to 64 letters, digits and . _ @ -`);
+  return text(value);
+}
+
+export const optionalName = (what: string, value: string): Buffer => (value === '' ? text(value) : nameText(what, value));
+
+export function assetText(asset: string): Buffer {
+  check(typeof asset === 'string' && /^[A-Z0-9]{0,12}$/.test(asset), 'the asset must be up to 12 capital letters and digits, such as EUR');
+  return text(asset);
+}
+
+export function dateOf(date?: Date): Buffer {
+  check(date === undefined || (date instanceof Date && date.getTime() > 0), 'the date must be a Date after the start of 1970');
+  return i64(date ? BigInt(date.getTime()) : UNDATED);
+}
+
+export function amounts(from: bigint, to: bigint, amount: bigint): Uint8Array[] {
+  check(whole('from', from) !== whole('to', to), 'a payment needs two different accounts');
+  return [u64(from), u64(to), i64(whole('the amount', amount, 1n, 63n))];
+}
+
+export function inAssets(operation: Uint8Array[], assets: string[]): Uint8Array[] {
+  return assets.some((asset) => asset !== '') ? [u8(IN_ASSETS), ...operation, ...assets.map(assetText)] : operation;
+}
+
+/** Gives what stands before the operation. */
+export function referenced(reference: string, date: Date | undefined, after: bigint): Uint8Array[] {
+  return [...(whole('after', after) ? [u8(RETRY), u64(after)] : [u8(REFERENCED)]), referenceText('the reference', reference), dateOf(date)];
+}
+
+/** A command as it is sent. */
+export interface Encoded {
+  data: Buffer;
+  attachment: Buffer;
+  id: string | undefined;
+}
+
+export function encoded(parts: Uint8Array[], memo: string, id: string | undefined): Encoded {
+  check(id === undefined || (typeof id === 'string' && ID.test(id)), 'the id must be a UUID of version 7');
+  return { data: Buffer.concat([u8(ENCODING), ...parts]), attachment: unicode('the memo', memo), id };
+}
+
+export function encodePayment(payment: Payment): Encoded {
   const { from, to, amount, reference, date, payee = '', asset = '', memo = '', after = 0n, id, ...unknown } = payment;
   // A misspelt payee or date would silently drop a safeguard.
   for (const name in unknown) throw new TypeError(`a payment has no field ${name}`);
-  if (whole('from', from) === whole('to', to)) throw new RangeError('a payment needs two different accounts');
-  const name = unicode('the reference', reference);
-  if (!name.length || name.length > MAX_REFERENCE || /^ | $/.test(reference) || name.some((byte) => byte < 0x20 || byte === 0x7f)) {
-    throw new RangeError('the reference must have 1 to 128 bytes, no control character, and no space at either end');
-  }
-  if (!/^([a-z0-9][\w.@-]{0,63})?$/i.test(payee)) throw new RangeError('the payee must be a name of 1 to 64 letters, digits and . _ @ -');
-  if (date !== undefined && !(date instanceof Date && date.getTime() > 0)) throw new RangeError('the date must be a Date after the start of 1970');
-  if (id !== undefined && !(typeof id === 'string' && ID.test(id))) throw new RangeError('the id must be a UUID of version 7');
-  if (typeof asset !== 'string' || !/^[A-Z0-9]{0,12}$/.test(asset)) throw new RangeError('the asset must be up to 12 capital letters and digits, such as EUR');
-  const head = whole('after', after) ? [u8(ENCODING, RETRY), u64(after)] : [u8(ENCODING, REFERENCED)];
-  const transfer = [u8(TRANSFER), u64(from), u64(to), i64(whole('the amount', amount, 1n, 63n)), text(payee)];
-  const checked = asset ? [u8(IN_ASSETS), ...transfer, text(asset)] : transfer;
-  return [concat(...head, sized(name), i64(date ? BigInt(date.getTime()) : UNDATED), ...checked), unicode('the memo', memo)];
+  const transfer = [u8(TRANSFER), ...amounts(from, to, amount), optionalName('the payee', payee)];
+  return encoded([...referenced(reference, date, after), ...inAssets(transfer, [asset])], memo, id);
 }

@@ -15,7 +15,15 @@ async function passBarrier(node: Node): Promise<bigint> {
   return node.trust.checkBarrier(challenge, answer);
 }
 
+async function branchBalance(node: Node, account: bigint, minIndex?: bigint): Promise<Balance> {
+  const { account: said, verified } = await node.call(LedgerService.method.getBalance, { account, freshness: { minIndex, barrier: minIndex === undefined } });
+  demand(said?.number === account && verified && verified.index >= (minIndex ?? 0n), 'the branch answers another question');
+  const { owner, asset, balance, held, credit, issuing, frozen, closed, last: lastIndex } = said;
+  return { account, owner, asset, balance, held, credit, issuing, frozen, closed, lastIndex, verifiedIndex: verified.index, branch: node.target.address };
+}
+
 export async function readBalance(node: Node, account: bigint, minIndex?: bigint): Promise<Balance | undefined> {
+  if (node.target.branch) return branchBalance(node, account, minIndex);
   minIndex ??= await passBarrier(node);
   const request = { account, prove: true, attest: true, freshness: { minIndex }, provedIndex: minIndex || 1n };
   const answer = await node.call(LedgerService.method.getBalance, request);

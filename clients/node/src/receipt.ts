@@ -71,8 +71,9 @@ export function conclude(entry: SavedEntry, result: Uint8Array): Receipt {
     case 'reference_reused':
       throw new RefusedError(code, `entry ${first()} booked something else under this reference`, new Receipt(entry, result));
     default: {
-      const why = code === 'displaced' ? 'this try does not name the last refusal of its reference' : 'the ledger refused the payment';
-      throw new RefusedError(code, `${why}; to try again, send it with after: ${entry.index}n`, new Receipt(entry, result));
+      const why = code === 'displaced' ? 'this try does not name the last refusal of its reference' : 'the ledger refused the command';
+      const leg = result.length > 2 && new Decoder(result, 10).u32();
+      throw new RefusedError(code, `${why}${leg ? ` at leg ${leg}` : ''}; to try its reference again, send it with after: ${entry.index}n`, new Receipt(entry, result));
     }
   }
 }

@@ -20,6 +20,8 @@ export interface Balance {
   readonly lastIndex: bigint;
   /** The balance reflects exactly the entries below this. */
   readonly verifiedIndex: bigint;
+  /** The address of the owner's own branch, if this is its word and no proof was checked here. */
+  readonly branch?: string;
 }
 
 /** A free slot is all zeros, and would otherwise pass for account 0. */

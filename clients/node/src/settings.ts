@@ -12,6 +12,7 @@ export interface Settings {
   readonly proxy: string;
   readonly learners: string[];
   readonly voters: string[];
+  readonly branches: string[];
 }
 
 type Fields = Partial<Omit<Settings, 'genesis'> & { version: number; genesis: string }>;
@@ -32,15 +33,16 @@ function addresses(list: string[]): string[] {
 export function readSettings(place: string): Settings {
   const file = resolve(place, statSync(place).isDirectory() ? 'connection.json' : '');
   try {
-    const { version, genesis: genesisFile, credential, ca, proxy = '', learners, voters, ...unknown } = JSON.parse(readText(file)) as Fields;
-    const odd = Object.keys(unknown).filter((name) => name !== 'branches');
+    const { version, genesis: genesisFile, credential, ca, proxy = '', learners, voters, branches, ...unknown } = JSON.parse(readText(file)) as Fields;
+    const odd = Object.keys(unknown);
     demand(odd.length === 0, `these fields are unknown: ${odd.join(', ')}`);
     demand(version === 1 && genesisFile && credential && ca, 'it needs version 1, and the fields genesis, credential and ca');
     demand(proxy === '' || isAddress(/^socks5:\/\/(?:.*@)?([^/]+)\/?$/.exec(proxy)?.[1] ?? ''), 'the proxy must look like socks5://host:port');
     const beside = (name: string): string => resolve(file, '..', name);
     const genesis = new Genesis(readText(beside(genesisFile)));
     demand(genesis.machine === 'ledger', `the cluster runs the state machine ${genesis.machine}, and not the ledger`);
-    return { genesis, credential: beside(credential), ca: beside(ca), proxy, learners: addresses(learners ?? []), voters: addresses(voters ?? []) };
+    const lists = { learners: addresses(learners ?? []), voters: addresses(voters ?? []), branches: addresses(branches ?? []) };
+    return { genesis, credential: beside(credential), ca: beside(ca), proxy, ...lists };
   } catch (cause) {
     throw new Error(`${file}: ${messageOf(cause)}`, { cause });
   }

@@ -9,6 +9,9 @@ from datetime import UTC, datetime, timedelta
 from time import monotonic
 from typing import Any
 
+from google.protobuf.json_format import MessageToDict
+from tally.v1.ledger_command_pb2 import LedgerCommand
+
 import tally
 from tally.v1 import common_pb2, log_pb2, proof_pb2
 from tally.verify.certificate import Certificate
@@ -126,14 +129,21 @@ async def run(r: Request) -> dict[str, Any]:
             return {"text": check(r)}
         case "connect":
             handles[r["id"]] = tally.Tally(r["folder"], timeout=r.number("timeout_ms") / 1000)
-        case "pay":
-            receipt = await handle.pay(reference=r["reference"], id=r["under"] or None, **payment(r))
+        case "pay" | "execute":
+            id = r["under"] or None
+            if r["op"] == "pay":
+                receipt = await handle.pay(reference=r["reference"], id=id, **payment(r))
+            else:
+                receipt = await handle.execute(MessageToDict(LedgerCommand.FromString(r.raw("command"))), id=id)
             return exact(index=receipt.index, duplicate=receipt.duplicate, text=receipt.to_json() if r["file"] else "")
         case "balance":
             b = await handle.balance(r.number("account"), min_index=r.number("min_index") or None)
             account = exact(number=b.account, owner=b.owner, asset=b.asset, balance=b.balance, held=b.held, credit=b.credit)
             account |= exact(issuing=b.issuing, frozen=b.frozen, closed=b.closed, last=b.last_index)
-            return exact(index=b.verified_index, account=account)
+            return exact(index=b.verified_index, account=account, text=b.branch)
+        case "history":
+            movements = handle.history(r.number("account"), since=r.number("index"), min_index=r.number("min_index") or None)
+            return {"movements": [describe(m) async for m in movements]}
         case "asset":
             asset = await handle.asset(r.number("account"))
             return exact(text=asset.code, decimals=asset.decimals)

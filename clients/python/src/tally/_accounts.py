@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 
-from ._history import history
+from ._history import MAX_PAGE, history
 from ._movements import Movement, Posting, movement
 from ._nodes import Nodes
 from ._payment import whole
@@ -18,7 +18,7 @@ from ._updates import Link, Update, Updates
 from .v1.follow_pb2 import FollowRequest
 from .v1.proof_pb2 import Line
 
-_MAX_FOLLOWED, _MAX_PAGE, _BACKLOG_IN_MEMORY = 100_000, 1000, 100_000
+_MAX_FOLLOWED, _BACKLOG_IN_MEMORY = 100_000, 100_000
 
 _Backlog = list[tuple[int, int, Movement, AsyncIterator[Movement]]]  # a heap of each history's oldest movement, by index and account
 
@@ -99,8 +99,8 @@ class Accounts:
         past: _Backlog = []
         moved = {n: a.last for n, a in self._accounts.items() if self._next < until and a.owner and not a.linked and a.last >= self._next}
         for number, last in moved.items():
-            page_size = min(_MAX_PAGE, _BACKLOG_IN_MEMORY // len(moved))
-            await _refill(past, history(self._nodes, self._timeout, number, self._next, last, page_size), until)
+            page_size = min(MAX_PAGE, _BACKLOG_IN_MEMORY // len(moved))
+            await _refill(past, history(self._nodes, self._nodes.readers, self._timeout, number, self._next, last, page_size), until)
         return past
 
     async def _linked(self, links: deque[Link], index: int, source: Updates) -> list[Movement]:

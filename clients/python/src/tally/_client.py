@@ -1,6 +1,6 @@
 import asyncio
 import datetime
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, Iterable, Mapping
 from os import PathLike
 from pathlib import Path
 from typing import Self
@@ -8,11 +8,13 @@ from typing import Self
 from . import _reads
 from ._asset import Asset, read_asset
 from ._call import Call
+from ._commands import encode_command, read_fields
 from ._dialer import Dialer
 from ._errors import RefusedError, TallyError
 from ._follower import Follower
+from ._history import MAX_PAGE, history
 from ._lookout import look_out
-from ._movements import Posting
+from ._movements import Movement, Posting
 from ._nodes import Nodes
 from ._payer import payment_tasks
 from ._payment import encode_payment, whole
@@ -23,7 +25,7 @@ from ._settings import Settings
 
 
 class Tally:
-    """A member's connection to a cluster. It returns only what two voters have signed.
+    """A member's connection to a cluster. It returns only what two voters have signed, or what its own branch says.
 
     Make one inside the event loop, and share it between that loop's tasks.
     """
@@ -63,8 +65,19 @@ class Tally:
         Raises RefusedError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling the call does not stop the payment.
         After an UnknownOutcomeError, give its id: all calls with one id and payment are one entry, with one outcome.
         """
+        return await self._send(encode_payment(source, target, amount, reference, date, payee, asset, after), memo, id)
+
+    async def execute(self, fields: Mapping[str, object], *, id: str | None = None) -> Receipt:
+        """Books any command of the ledger, given as the fields of docs/ledger.md. It ends as pay does.
+
+        A date may also be a datetime.date or a datetime, and a timeout a timedelta.
+        """
+        command = read_fields(fields)
+        return await self._send(encode_command(command), command.memo, id or command.id or None)
+
+    async def _send(self, command: bytes, memo: str, id: str | None) -> Receipt:
         identity = self._nodes.dialer.credentials.identity
-        call = Call(encode_payment(source, target, amount, reference, date, payee, asset, after), str.encode(memo), identity.name, id)
+        call = Call(command, str.encode(memo), identity.name, id)
         try:
             self._nodes.check_usable()
             if "client" not in identity.roles:
@@ -86,10 +99,17 @@ class Tally:
         """
         whole("an account", account)
         whole("an index", min_index or 0)
-        found = await self._nodes.ask(self._nodes.readers(), self._timeout, lambda node: _reads.balance(node, account, min_index))
+        found = await self._nodes.ask(self._nodes.branches_first(), self._timeout, lambda node: _reads.balance(node, account, min_index))
         if found is None:
             raise RefusedError("no_account", f"account {account} is not open")
         return found
+
+    async def history(self, account: int, *, since: int = 0, min_index: int | None = None) -> AsyncGenerator[Movement, None]:
+        """Yields an account's movements from an index on, oldest first. They end with the state that balance would give."""
+        last = (await self.balance(account, min_index=min_index)).last_index
+        if whole("an index", since) <= last:
+            async for each in history(self._nodes, self._nodes.branches_first, self._timeout, account, since, last, MAX_PAGE):
+                yield each
 
     async def asset(self, account: int) -> Asset:
         """Says what any open account holds, on the word of two voters.

@@ -68,12 +68,12 @@ class Credentials:
         self.identity = Identity("", frozenset(), 0)
         self._load()
 
-    def context(self, protocol: str) -> ssl.SSLContext:
+    def context(self, protocol: str, branch: bool) -> ssl.SSLContext:
         try:
             self._load()
         except (OSError, ValueError) as error:
             log.warning("keeping the credential that is in use: %s", error)
-        return self._contexts[protocol]
+        return self._branch_context if branch else self._contexts[protocol]
 
     def _load(self) -> None:
         own, ca, learned = self._settings.credential, self._settings.ca, self._settings.ca.with_name("trust.json")
@@ -82,14 +82,18 @@ class Credentials:
             return
         self._texts = texts
         try:
-            identity = Identity.of(x509.load_pem_x509_certificate(texts[0].encode()))
+            certificate = x509.load_pem_x509_certificate(texts[0].encode())
+            identity = Identity.of(certificate)
             if self.identity.name not in ("", identity.name):
                 raise ValueError(f"it is now that of {identity.name}")
             contexts = {protocol: self._new_context(texts[1], protocol) for protocol in (SUBMIT, READ, HTTP)}
+            branch_context = self._new_context(texts[1], READ)
+            branch_context.verify_mode = ssl.CERT_NONE  # The handshake still proves the key, which BranchKey then judges.
             self._revoked = _revocations(texts[1], texts[2])
         except (ValueError, KeyError, ssl.SSLError) as error:
             raise ValueError(f"cannot use {own} with {ca} and any trust.json beside it: {error}") from error
-        self._contexts, self.identity = contexts, identity
+        self._contexts, self._branch_context, self.identity = contexts, branch_context, identity
+        self.certificate = certificate.public_bytes(Encoding.DER)
 
     def _new_context(self, ca: str, protocol: str) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)

@@ -20,6 +20,7 @@ class Target(NamedTuple):
 
     address: str
     voter: str = ""
+    branch: bool = False  # The owner's own branch answers there.
 
 
 class Frames:
@@ -28,6 +29,7 @@ class Frames:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.reader, self.writer = reader, writer
         self.silence: float | None = None  # how many seconds may pass with no byte
+        self.certificate: bytes = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
 
     async def take(self, size: int) -> bytes:
         parts = []
@@ -59,9 +61,9 @@ class Dialer:
         self.credentials = Credentials(settings)
         self._patience: dict[Target, float] = {}
 
-    async def _connect(self, address: str, protocol: str) -> Frames:
-        host, _, port = address.rpartition(":")
-        host, context = host.strip("[]"), self.credentials.context(protocol)
+    async def _connect(self, target: Target, protocol: str) -> Frames:
+        host, _, port = target.address.rpartition(":")
+        host, context = host.strip("[]"), self.credentials.context(protocol, target.branch)
         if not self.settings.proxy:
             return Frames(*await asyncio.open_connection(host, int(port), ssl=context))
         try:
@@ -80,12 +82,12 @@ class Dialer:
             self._patience[target] = min(max(2 * (monotonic() - began), _LEAST_PATIENCE), _TIMEOUT)
 
     async def _authenticate(self, target: Target, protocol: str) -> Frames:
-        frames = await self._connect(target.address, protocol)
+        frames = await self._connect(target, protocol)
         try:
-            tls = frames.writer.get_extra_info("ssl_object")
-            peer = self.credentials.judge(tls.getpeercert(binary_form=True))
-            if target.voter and not (peer.name == target.voter and "voter" in peer.roles):
-                raise ConnectionError(f"{peer.name} answers there, and not the voter {target.voter}")
+            if not target.branch:
+                peer = self.credentials.judge(frames.certificate)
+                if target.voter and not (peer.name == target.voter and "voter" in peer.roles):
+                    raise ConnectionError(f"{peer.name} answers there, and not the voter {target.voter}")
             if protocol != HTTP:
                 await self._greet(frames)
         except BaseException:

@@ -1,9 +1,10 @@
 """An account's past movements. Each proved line names the one before it, so none can be left out."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from ._dialer import Target
 from ._errors import RefusedError
 from ._movements import Movement, movement
 from ._node import Node
@@ -14,6 +15,8 @@ from .verify.leaves import result_hash
 from .verify.merkle import join
 from .verify.wire import HASH, require
 
+MAX_PAGE = 1000
+
 
 @dataclass
 class _Page:
@@ -23,7 +26,9 @@ class _Page:
     unlined: bool = False  # The movement before these is from before the switch, and so has no line.
 
 
-async def history(nodes: Nodes, timeout: float, account: int, floor: int, last: int, page_size: int) -> AsyncIterator[Movement]:
+async def history(
+    nodes: Nodes, sources: Callable[[], list[Target]], timeout: float, account: int, floor: int, last: int, page_size: int
+) -> AsyncIterator[Movement]:
     """Yields the movements from an index up to the account's last, which must be proved.
 
     The links lead backwards. To hold only one page, it walks back to find where each starts, and reads them again on the way forward.
@@ -31,7 +36,7 @@ async def history(nodes: Nodes, timeout: float, account: int, floor: int, last: 
     starts = [last]
     while starts:
         question = partial(_read, account=account, start=starts[-1], floor=floor, limit=page_size)
-        page = await nodes.ask(nodes.readers(), timeout, question)
+        page = await nodes.ask(sources(), timeout, question)
         if page.before >= floor and len(page.movements) < page_size:
             nodes.move_on()  # A learner could cut every page to one movement.
         if page.unlined:
@@ -53,13 +58,29 @@ def with_shared(own: bytes, shared: int, before: bytes) -> bytes:
     return own + before[len(before) - shared * HASH :]
 
 
+def _as_said(answer: GetHistoryResponse, account: int, start: int, floor: int) -> _Page:
+    """Reads a branch's page, which has no proofs."""
+    page = _Page(start)
+    for entry, said in zip(answer.entries, answer.movements, strict=True):
+        page.unlined = page.before >= floor and not said.HasField("proof")
+        if page.before < floor or page.unlined:
+            break
+        line = said.proof.line
+        require(entry.index == page.before and line.previous <= entry.index, "a page of history leaves out an entry")
+        page.movements.append(movement(account, entry.index, said.proof.time_ms, line, None if said.hidden else entry))
+        page.before = -1 if line.previous == entry.index else line.previous
+    return page
+
+
 async def _read(node: Node, account: int, start: int, floor: int, limit: int) -> _Page:
     request = GetHistoryRequest(account=account, start=start, down_to=floor, limit=limit, proved_index=start + 1)
     request.attachments = request.prove_results = request.compact = request.hurry = True
     answer = await node.call("LedgerService/GetHistory", request, GetHistoryResponse)
+    require(0 < len(answer.entries) == len(answer.movements), "a page of history is incomplete")
+    if node.target.branch:
+        return _as_said(answer, account, start, floor)
     log = node.trust.check(await node.certificate(answer.certificate))
     state = await node.state(answer.state)
-    require(0 < len(answer.entries) == len(answer.movements), "a page of history is incomplete")
     page, entry_path, result_path = _Page(start), b"", b""
     for entry, said in zip(answer.entries, answer.movements, strict=True):
         if page.before < floor:

@@ -3,15 +3,15 @@
 from dataclasses import dataclass
 from datetime import datetime
 
+from ._commands import HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER
 from ._payment import EPOCH, IN_ASSETS, MILLISECOND, REFERENCED, RETRY, TRANSFER
 from .v1.common_pb2 import Entry
 from .v1.proof_pb2 import Line
 from .verify.wire import Decoder
 
-_LEGS, _HOLD, _RETURN = 3, 4, 8
-_OPENS = (1, 26)
-_ENDS_OF_HOLDS = (5, 6, 20, 21)
-_LINE_HEADS = {16: 44, 18: 16}  # the bytes before the command, in a file's line and in a run's
+_OPENS = (OPEN, OPEN_TO_BE_INVITED)
+_ENDS_OF_HOLDS = (POST, VOID, POST_OF_PLACER, VOID_OF_PLACER)
+_LINE_HEADS = {16: 44, RUN_LINE: 16}  # the bytes before the command, in a file's line and in a run's
 _HOLD_ACCOUNTS_IN_RESULT = 18
 
 
@@ -67,11 +67,11 @@ def _counterparty(account: int, operation: int, d: Decoder, result: bytes) -> in
         if amount == 0 or (account == source and count > 1):
             return None
         return first if account == source else source
-    if operation == _RETURN:  # The payment's submitter and reference come before its accounts.
+    if operation == RETURN:  # The payment's submitter and reference come before its accounts.
         d.skip(d.u32()).skip(d.u32() + 8)
-    if operation in (TRANSFER, _HOLD, _RETURN):
+    if operation in (TRANSFER, HOLD, RETURN):
         return d.u64() ^ d.u64() ^ account
-    if operation == _LEGS:
+    if operation == LEGS:
         legs = [(d.u64(), d.u64(), d.skip(8).sized()) for _ in range(d.u32())]
         others = {source ^ target ^ account for source, target, _ in legs if account in (source, target)}
         return others.pop() if len(others) == 1 else None

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from google.protobuf.message import DecodeError, Message
 
+from ._branch_key import BranchKey
 from ._credentials import READ
 from ._dialer import Dialer, Frames, Target
 from .v1.common_pb2 import StateProof
@@ -79,8 +80,8 @@ class _Session:
 
 
 class Node:
-    def __init__(self, target: Target, dialer: Dialer, trust: Trust) -> None:
-        self.target, self._dialer, self.trust = target, dialer, trust
+    def __init__(self, target: Target, dialer: Dialer, trust: Trust, key: BranchKey) -> None:
+        self.target, self._dialer, self.trust, self._key = target, dialer, trust, key
         self._dialling = asyncio.Lock()
         self._session: _Session | None = None
 
@@ -88,7 +89,16 @@ class Node:
         async with self._dialling:
             if self._session is None or self._session.receiver.done():
                 self._session = _Session(await self._dialer.dial(self.target, READ))
-        return parse(answer, await self._session.call(method, request.SerializeToString()))
+        session = self._session
+        if self.target.branch and session.frames.certificate != self._dialer.credentials.certificate:
+            try:
+                await self._key.check(session.frames.certificate)
+            except ConnectionError:
+                self.try_another_connection()  # The branch may have a newer key.
+                raise
+            if session.receiver.done():
+                raise ConnectionError("it has closed the connection")
+        return parse(answer, await session.call(method, request.SerializeToString()))
 
     def try_another_connection(self) -> None:
         """Behind a balancer, the next may reach a better node. A young one stays, or an outage would be a storm of handshakes."""

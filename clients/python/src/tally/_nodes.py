@@ -6,10 +6,12 @@ from collections.abc import Awaitable, Callable, Iterable
 from time import monotonic
 from typing import Generic, TypeVar
 
+from ._branch_key import BranchKey
 from ._credentials import log
 from ._dialer import Dialer, Target
 from ._errors import RefusedError, RetryableError, UnverifiedError
 from ._node import OUT_OF_RANGE, PERMISSION_DENIED, UNAVAILABLE, Node, NodeError
+from .v1.ledger_pb2 import CheckBranchRequest, CheckBranchResponse
 from .verify.trust import Trust
 from .verify.wire import ProofError, RetiredError
 
@@ -17,7 +19,7 @@ T = TypeVar("T")
 Question = Callable[[Node], Awaitable[T]]  # One node's part in a read. It returns only what it has verified.
 
 PAUSE = 0.1
-_HEDGE, _HELD_UP_AFTER = 0.25, 1
+_HEDGE, _HELD_UP_AFTER, _KEY_PATIENCE = 0.25, 1, 2
 
 
 def is_lie(error: Exception) -> bool:
@@ -47,8 +49,17 @@ class Nodes:
 
     def node(self, target: Target) -> Node:
         if target not in self._known:
-            self._known[target] = Node(target, self.dialer, self.trust)
+            self._known[target] = Node(target, self.dialer, self.trust, BranchKey(self._is_own_key))
         return self._known[target]
+
+    async def _is_own_key(self, certificate: bytes) -> bool:
+        async def question(node: Node) -> bool:
+            return (await node.call("LedgerService/CheckBranch", CheckBranchRequest(certificate=certificate), CheckBranchResponse)).valid
+
+        return await self.ask_two_voters(_KEY_PATIENCE, question)
+
+    def branches_first(self) -> list[Target]:
+        return [Target(address, branch=True) for address in self.dialer.settings.branches] + self.readers()
 
     def voters(self) -> list[Target]:
         return [Target(seat.address, seat.identity) for seat in self.trust.membership.seats]
@@ -74,7 +85,7 @@ class Nodes:
 
     def _in_turn(self, targets: list[Target]) -> list[Target]:
         first = targets.index(self._favourite) if self._favourite in targets else 0
-        return targets[first:] + targets[:first]
+        return sorted(targets[first:] + targets[:first], key=lambda target: not target.branch)
 
     def check_usable(self) -> None:
         if self.trust.conflict:

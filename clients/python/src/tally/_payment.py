@@ -12,7 +12,7 @@ _REFERENCE = re.compile(rb"(?! )[^\x00-\x1f\x7f]{1,128}(?<! )")
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._@-]{0,63}")
 _ASSET = re.compile(r"[A-Z0-9]{0,12}")
 TRANSFER, REFERENCED, RETRY, IN_ASSETS = 2, 14, 23, 24
-_ENCODING = 2
+ENCODING = 2
 
 
 def whole(what: str, value: int, least: int = 0, bits: int = 64) -> int:
@@ -24,7 +24,9 @@ def whole(what: str, value: int, least: int = 0, bits: int = 64) -> int:
     return value
 
 
-def _milliseconds(date: datetime.date) -> int:
+def milliseconds(date: datetime.date | None) -> int:
+    if date is None:
+        return _UNDATED
     time = date if isinstance(date, datetime.datetime) else datetime.datetime.combine(date, datetime.time(), datetime.UTC)
     if time.utcoffset() is None:
         raise ValueError("the date needs a time zone, or a resend from another host would have another date")
@@ -33,20 +35,47 @@ def _milliseconds(date: datetime.date) -> int:
     return (time - EPOCH) // MILLISECOND
 
 
+def reference_text(what: str, value: str) -> bytes:
+    encoded = str.encode(value)
+    if not _REFERENCE.fullmatch(encoded):
+        raise ValueError(f"{what} must have 1 to 128 bytes, no control character, and no space at either end")
+    return sized(encoded)
+
+
+def name_text(what: str, value: str) -> bytes:
+    if not _NAME.fullmatch(value):
+        raise ValueError(f"{what} must be a name of 1 to 64 letters, digits and . _ @ -")
+    return text(value)
+
+
+def optional_name(what: str, value: str) -> bytes:
+    return name_text(what, value) if value else text(value)
+
+
+def asset_text(asset: str) -> bytes:
+    if not _ASSET.fullmatch(asset):
+        raise ValueError("the asset must be up to 12 capital letters and digits, such as EUR")
+    return text(asset)
+
+
+def amounts(source: int, target: int, amount: int) -> bytes:
+    if whole("an account", source) == whole("an account", target):
+        raise ValueError("a payment needs two different accounts")
+    return u64(source) + u64(target) + i64(whole("the amount", amount, 1, 63))
+
+
+def in_assets(operation: bytes, *assets: str) -> bytes:
+    return u8(IN_ASSETS) + operation + b"".join(map(asset_text, assets)) if any(assets) else operation
+
+
+def referenced(reference: str, date: datetime.date | None, after: int) -> bytes:
+    """Gives what stands before the operation."""
+    head = u8(RETRY) + u64(after) if whole("after", after) else u8(REFERENCED)
+    return head + reference_text("the reference", reference) + i64(milliseconds(date))
+
+
 def encode_payment(
     source: int, target: int, amount: int, reference: str, date: datetime.date | None, payee: str, asset: str, after: int
 ) -> bytes:
-    if whole("an account", source) == whole("an account", target):
-        raise ValueError("a payment needs two different accounts")
-    name = str.encode(reference)
-    if not _REFERENCE.fullmatch(name):
-        raise ValueError("the reference must have 1 to 128 bytes, no control character, and no space at either end")
-    if payee and not _NAME.fullmatch(payee):
-        raise ValueError("the payee must be a name of 1 to 64 letters, digits and . _ @ -")
-    if not _ASSET.fullmatch(asset):
-        raise ValueError("the asset must be up to 12 capital letters and digits, such as EUR")
-    head = u8(RETRY) + u64(after) if whole("after", after) else u8(REFERENCED)
-    transfer = u8(TRANSFER) + u64(source) + u64(target) + i64(whole("the amount", amount, 1, 63)) + text(payee)
-    if asset:
-        transfer = u8(IN_ASSETS) + transfer + text(asset)
-    return u8(_ENCODING) + head + sized(name) + i64(_UNDATED if date is None else _milliseconds(date)) + transfer
+    transfer = u8(TRANSFER) + amounts(source, target, amount) + optional_name("the payee", payee)
+    return u8(ENCODING) + referenced(reference, date, after) + in_assets(transfer, asset)

@@ -20,7 +20,19 @@ async def barrier(node: Node) -> int:
     return node.trust.check_barrier(challenge, answer)
 
 
+async def _branch_balance(node: Node, account: int, min_index: int | None) -> Balance:
+    request = ledger.GetBalanceRequest(account=account, freshness=Freshness(min_index=min_index, barrier=min_index is None))
+    answer = await node.call("LedgerService/GetBalance", request, ledger.GetBalanceResponse)
+    a, index = answer.account, answer.verified.index
+    require(answer.HasField("account") and a.number == account and index >= (min_index or 0), "the branch answers another question")
+    return Balance(
+        account, a.owner, a.asset, a.balance, a.held, a.credit, a.issuing, a.frozen, a.closed, a.last, index, node.target.address
+    )
+
+
 async def balance(node: Node, account: int, min_index: int | None) -> Balance | None:
+    if node.target.branch:
+        return await _branch_balance(node, account, min_index)
     least = await barrier(node) if min_index is None else min_index
     request = ledger.GetBalanceRequest(
         account=account, prove=True, attest=True, freshness=Freshness(min_index=least), proved_index=least or 1

@@ -73,6 +73,8 @@ def conclude(entry: SavedEntry, result: bytes) -> Receipt:
     if code == "reference_reused":
         raise RefusedError(code, f"entry {first} booked something else under this reference", receipt)
     if code != "ok":
-        why = "this try does not name the last refusal of its reference" if code == "displaced" else "the ledger refused the payment"
-        raise RefusedError(code, f"{why}; to try again, send it with after={entry.position}", receipt)
+        why = "this try does not name the last refusal of its reference" if code == "displaced" else "the ledger refused the command"
+        if leg := int.from_bytes(result[10:14]):
+            why += f" at leg {leg}"
+        raise RefusedError(code, f"{why}; to try its reference again, send it with after={entry.position}", receipt)
     return receipt

@@ -23,6 +23,7 @@ class Balance:
     closed: bool
     last_index: int  # the newest entry that touched the account
     verified_index: int  # The balance reflects exactly the entries below this.
+    branch: str = ""  # the address of the owner's own branch, if this is its word and no proof was checked here
 
 
 def _used(row: bytes) -> bytes:

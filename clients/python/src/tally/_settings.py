@@ -38,5 +38,6 @@ class Settings:
             proxy = re.fullmatch(r"socks5://(?:.*@)?([^/]+)/?", self.proxy)
             require(not self.proxy or (proxy and _is_address(proxy[1])), "the proxy must look like socks5://host:port")
             self.learners, self.voters = _addresses(fields.get("learners") or []), _addresses(fields.get("voters") or [])
+            self.branches = _addresses(fields.get("branches") or [])
         except (ValueError, TypeError, ProofError) as error:
             raise ValueError(f"{file}: {error}") from error

@@ -2106,6 +2106,96 @@ func (x *GetAssetResponse) GetUsed() bool {
 	return false
 }
 
+type CheckBranchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In DER, as the branch showed it in its handshake.
+	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckBranchRequest) Reset() {
+	*x = CheckBranchRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckBranchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckBranchRequest) ProtoMessage() {}
+
+func (x *CheckBranchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckBranchRequest.ProtoReflect.Descriptor instead.
+func (*CheckBranchRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CheckBranchRequest) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+// CheckBranchResponse is the node's word, after a barrier.
+type CheckBranchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Valid         bool                   `protobuf:"varint,1,opt,name=valid,proto3" json:"valid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckBranchResponse) Reset() {
+	*x = CheckBranchResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckBranchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckBranchResponse) ProtoMessage() {}
+
+func (x *CheckBranchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckBranchResponse.ProtoReflect.Descriptor instead.
+func (*CheckBranchResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CheckBranchResponse) GetValid() bool {
+	if x != nil {
+		return x.Valid
+	}
+	return false
+}
+
 // KeyProof shows the row of a hold or a mandate, or the gap that its key lies in.
 type KeyProof struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2120,7 +2210,7 @@ type KeyProof struct {
 
 func (x *KeyProof) Reset() {
 	*x = KeyProof{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2222,7 @@ func (x *KeyProof) String() string {
 func (*KeyProof) ProtoMessage() {}
 
 func (x *KeyProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2235,7 @@ func (x *KeyProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProof.ProtoReflect.Descriptor instead.
 func (*KeyProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyProof) GetCertificate() string {
@@ -2203,7 +2293,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	mi := &file_tally_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2305,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	mi := &file_tally_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2318,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountsRequest) GetFreshness() *Freshness {
@@ -2318,7 +2408,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	mi := &file_tally_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2420,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	mi := &file_tally_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2433,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAccountsResponse) GetVerified() *Verified {
@@ -2587,7 +2677,11 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x1f\n" +
 	"\bdecimals\x18\x04 \x01(\rH\x00R\bdecimals\x88\x01\x01\x12\x12\n" +
 	"\x04used\x18\x05 \x01(\bR\x04usedB\v\n" +
-	"\t_decimals\"\xa2\x01\n" +
+	"\t_decimals\"6\n" +
+	"\x12CheckBranchRequest\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"+\n" +
+	"\x13CheckBranchResponse\x12\x14\n" +
+	"\x05valid\x18\x01 \x01(\bR\x05valid\"\xa2\x01\n" +
 	"\bKeyProof\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x02 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12 \n" +
@@ -2613,7 +2707,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12,\n" +
 	"\x06tables\x18\x06 \x03(\v2\x14.tally.v1.TableProofR\x06tablesB\a\n" +
-	"\x05_next2\x95\a\n" +
+	"\x05_next2\xe1\a\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -2630,7 +2724,8 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aGetHold\x12\x18.tally.v1.GetHoldRequest\x1a\x19.tally.v1.GetHoldResponse\x12G\n" +
 	"\n" +
 	"GetMandate\x12\x1b.tally.v1.GetMandateRequest\x1a\x1c.tally.v1.GetMandateResponse\x12A\n" +
-	"\bGetAsset\x12\x19.tally.v1.GetAssetRequest\x1a\x1a.tally.v1.GetAssetResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\bGetAsset\x12\x19.tally.v1.GetAssetRequest\x1a\x1a.tally.v1.GetAssetResponse\x12J\n" +
+	"\vCheckBranch\x12\x1c.tally.v1.CheckBranchRequest\x1a\x1d.tally.v1.CheckBranchResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_ledger_proto_rawDescOnce sync.Once
@@ -2644,7 +2739,7 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tally_v1_ledger_proto_goTypes = []any{
 	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
 	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
@@ -2670,92 +2765,96 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
 	(*GetAssetRequest)(nil),       // 22: tally.v1.GetAssetRequest
 	(*GetAssetResponse)(nil),      // 23: tally.v1.GetAssetResponse
-	(*KeyProof)(nil),              // 24: tally.v1.KeyProof
-	(*ListAccountsRequest)(nil),   // 25: tally.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),  // 26: tally.v1.ListAccountsResponse
-	(*Entry)(nil),                 // 27: tally.v1.Entry
-	(*Freshness)(nil),             // 28: tally.v1.Freshness
-	(*Verified)(nil),              // 29: tally.v1.Verified
-	(*StateProof)(nil),            // 30: tally.v1.StateProof
-	(*RowProof)(nil),              // 31: tally.v1.RowProof
-	(*LineProof)(nil),             // 32: tally.v1.LineProof
-	(*Reference)(nil),             // 33: tally.v1.Reference
-	(*TableProof)(nil),            // 34: tally.v1.TableProof
-	(*LedgerCommand)(nil),         // 35: tally.v1.LedgerCommand
-	(*FollowRequest)(nil),         // 36: tally.v1.FollowRequest
-	(*FollowResponse)(nil),        // 37: tally.v1.FollowResponse
+	(*CheckBranchRequest)(nil),    // 24: tally.v1.CheckBranchRequest
+	(*CheckBranchResponse)(nil),   // 25: tally.v1.CheckBranchResponse
+	(*KeyProof)(nil),              // 26: tally.v1.KeyProof
+	(*ListAccountsRequest)(nil),   // 27: tally.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 28: tally.v1.ListAccountsResponse
+	(*Entry)(nil),                 // 29: tally.v1.Entry
+	(*Freshness)(nil),             // 30: tally.v1.Freshness
+	(*Verified)(nil),              // 31: tally.v1.Verified
+	(*StateProof)(nil),            // 32: tally.v1.StateProof
+	(*RowProof)(nil),              // 33: tally.v1.RowProof
+	(*LineProof)(nil),             // 34: tally.v1.LineProof
+	(*Reference)(nil),             // 35: tally.v1.Reference
+	(*TableProof)(nil),            // 36: tally.v1.TableProof
+	(*LedgerCommand)(nil),         // 37: tally.v1.LedgerCommand
+	(*FollowRequest)(nil),         // 38: tally.v1.FollowRequest
+	(*FollowResponse)(nil),        // 39: tally.v1.FollowResponse
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	27, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	27, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	27, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	28, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	29, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	29, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	29, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	30, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	30, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
-	31, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
-	28, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	32, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	33, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	30, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	27, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	30, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	29, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	32, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
 	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
-	31, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
-	32, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
-	28, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
-	29, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
-	30, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	33, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	34, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	30, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	31, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	32, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
 	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
 	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
-	28, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
-	33, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
-	29, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
-	27, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
-	30, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
-	28, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
-	24, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
-	28, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
-	24, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
-	28, // 33: tally.v1.GetAssetRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 34: tally.v1.GetAssetResponse.verified:type_name -> tally.v1.Verified
-	30, // 35: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
-	31, // 36: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
-	28, // 37: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
-	29, // 38: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
+	30, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	35, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	31, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	29, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	32, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	30, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	26, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
+	30, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	26, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
+	30, // 33: tally.v1.GetAssetRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 34: tally.v1.GetAssetResponse.verified:type_name -> tally.v1.Verified
+	32, // 35: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
+	33, // 36: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
+	30, // 37: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
+	31, // 38: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
 	5,  // 39: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
-	30, // 40: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
-	34, // 41: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
-	35, // 42: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	32, // 40: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
+	36, // 41: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
+	37, // 42: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
 	1,  // 43: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
 	3,  // 44: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
 	6,  // 45: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	25, // 46: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
+	27, // 46: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
 	8,  // 47: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
 	11, // 48: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
-	36, // 49: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
+	38, // 49: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
 	13, // 50: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
 	16, // 51: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
 	18, // 52: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
 	20, // 53: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
 	22, // 54: tally.v1.LedgerService.GetAsset:input_type -> tally.v1.GetAssetRequest
-	0,  // 55: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 56: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 57: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 58: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	26, // 59: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
-	9,  // 60: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	12, // 61: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
-	37, // 62: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
-	14, // 63: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
-	17, // 64: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
-	19, // 65: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
-	21, // 66: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
-	23, // 67: tally.v1.LedgerService.GetAsset:output_type -> tally.v1.GetAssetResponse
-	55, // [55:68] is the sub-list for method output_type
-	42, // [42:55] is the sub-list for method input_type
+	24, // 55: tally.v1.LedgerService.CheckBranch:input_type -> tally.v1.CheckBranchRequest
+	0,  // 56: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 57: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 58: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 59: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	28, // 60: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
+	9,  // 61: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 62: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	39, // 63: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
+	14, // 64: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 65: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 66: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 67: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	23, // 68: tally.v1.LedgerService.GetAsset:output_type -> tally.v1.GetAssetResponse
+	25, // 69: tally.v1.LedgerService.CheckBranch:output_type -> tally.v1.CheckBranchResponse
+	56, // [56:70] is the sub-list for method output_type
+	42, // [42:56] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name
 	42, // [42:42] is the sub-list for extension extendee
 	0,  // [0:42] is the sub-list for field type_name
@@ -2786,15 +2885,15 @@ func file_tally_v1_ledger_proto_init() {
 		(*GetAssetRequest_Account)(nil),
 	}
 	file_tally_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_tally_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
-	file_tally_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

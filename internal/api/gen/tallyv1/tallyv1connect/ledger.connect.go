@@ -51,6 +51,8 @@ const (
 	LedgerServiceGetMandateProcedure = "/tally.v1.LedgerService/GetMandate"
 	// LedgerServiceGetAssetProcedure is the procedure name of the LedgerService's GetAsset RPC.
 	LedgerServiceGetAssetProcedure = "/tally.v1.LedgerService/GetAsset"
+	// LedgerServiceCheckBranchProcedure is the procedure name of the LedgerService's CheckBranch RPC.
+	LedgerServiceCheckBranchProcedure = "/tally.v1.LedgerService/CheckBranch"
 )
 
 var (
@@ -145,6 +147,13 @@ var (
 			Procedure:  LedgerServiceGetAssetProcedure,
 		}
 	})
+	ledgerServiceCheckBranchSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("CheckBranch"),
+			Procedure:  LedgerServiceCheckBranchProcedure,
+		}
+	})
 )
 
 // LedgerServiceClient is a client for the tally.v1.LedgerService service.
@@ -176,6 +185,8 @@ type LedgerServiceClient interface {
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
 	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
+	// CheckBranch says whether a certificate is a valid one of the caller's own owner, as that of its branch must be.
+	CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the tally.v1.LedgerService service. Multiple
@@ -233,6 +244,8 @@ type LedgerServiceHandler interface {
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
 	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
+	// CheckBranch says whether a certificate is a valid one of the caller's own owner, as that of its branch must be.
+	CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error)
 }
 
 // RegisterLedgerServiceHandler registers svc as the tally.v1.LedgerService implementation on
@@ -253,6 +266,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceGetHoldSpec(), Handler: adapter.getHold},
 		connect.Method{Spec: ledgerServiceGetMandateSpec(), Handler: adapter.getMandate},
 		connect.Method{Spec: ledgerServiceGetAssetSpec(), Handler: adapter.getAsset},
+		connect.Method{Spec: ledgerServiceCheckBranchSpec(), Handler: adapter.checkBranch},
 	)
 }
 
@@ -324,6 +338,10 @@ func (UnimplementedLedgerServiceHandler) GetMandate(context.Context, *tallyv1.Ge
 
 func (UnimplementedLedgerServiceHandler) GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetAsset is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.CheckBranch is not implemented")
 }
 
 type ledgerServiceClient struct {
@@ -429,6 +447,14 @@ func (c *ledgerServiceClient) GetMandate(ctx context.Context, req *tallyv1.GetMa
 func (c *ledgerServiceClient) GetAsset(ctx context.Context, req *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
 	var res tallyv1.GetAssetResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetAssetSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) CheckBranch(ctx context.Context, req *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error) {
+	var res tallyv1.CheckBranchResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceCheckBranchSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -582,6 +608,18 @@ func (h ledgerServiceHandler) getAsset(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.GetAsset(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) checkBranch(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.CheckBranchRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.CheckBranch(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,6 @@ import tally.verify.ProofException;
  */
 final class Accounts {
   private static final int MAX_FOLLOWED = 100_000;
-  private static final int MAX_PAGE = 1000;
   private static final int BACKLOG_IN_MEMORY = 100_000;
 
   /** Takes the movements of one entry. */
@@ -132,7 +131,8 @@ final class Accounts {
     List<Account> moved = accounts.values().stream()
         .filter(account -> next < until && account.owner != null && !account.linked && account.last >= next).toList();
     for (Account account : moved) {
-      refill(past, new History(nodes, timeout, account.number, next, account.last, Math.min(MAX_PAGE, BACKLOG_IN_MEMORY / moved.size())), until);
+      int pageSize = Math.min(History.MAX_PAGE, BACKLOG_IN_MEMORY / moved.size());
+      refill(past, new History(nodes, nodes::readers, timeout, account.number, next, account.last, pageSize), until);
     }
     return past;
   }
@@ -156,7 +156,7 @@ final class Accounts {
             entry = from.entryOf(link);
           }
           if (account.linked) {
-            movements.add(Commands.movement(account.number, link.index(), link.time(), line, hidden ? null : entry));
+            movements.add(Movements.movement(account.number, link.index(), link.time(), line, hidden ? null : entry));
           }
         }
       }

@@ -7,6 +7,7 @@ package tally.client;
  * @param credit how far the rest may go negative
  * @param lastIndex the newest entry that touched the account
  * @param verifiedIndex the balance reflects exactly the entries below this index
+ * @param branch the address of the owner's own branch, if this is its word and no proof was checked here; otherwise empty
  */
 public record Balance(long account, String owner, String asset, long balance, long held, long credit,
-    boolean issuing, boolean frozen, boolean closed, long lastIndex, long verifiedIndex) {}
+    boolean issuing, boolean frozen, boolean closed, long lastIndex, long verifiedIndex, String branch) {}

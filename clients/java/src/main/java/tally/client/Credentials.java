@@ -40,7 +40,9 @@ final class Credentials {
   private final Settings settings;
   private Texts loaded;
   private Identity identity;
+  private X509Certificate certificate;
   private SSLSocketFactory factory;
+  private SSLSocketFactory branchFactory;
 
   Credentials(Settings settings) throws IOException {
     this.settings = settings;
@@ -51,13 +53,17 @@ final class Credentials {
     return identity;
   }
 
-  synchronized SSLSocketFactory factory() {
+  synchronized boolean isOwn(X509Certificate shown) {
+    return certificate.equals(shown);
+  }
+
+  synchronized SSLSocketFactory factory(boolean branch) {
     try {
       load();
     } catch (IOException e) {
       Tally.LOG.log(System.Logger.Level.WARNING, "keeping the credential that is in use: {0}", e);
     }
-    return factory;
+    return branch ? branchFactory : factory;
   }
 
   private void load() throws IOException {
@@ -85,13 +91,20 @@ final class Credentials {
       for (byte[] der : required(texts.ca, "CERTIFICATE", settings.ca())) {
         authorities.add(new TrustAnchor(certificate(der), null));
       }
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(keys.getKeyManagers(), new TrustManager[] {new NodeJudge(authorities, revocations(texts))}, null);
-      factory = context.getSocketFactory();
+      Map<BigInteger, Long> revoked = revocations(texts);
+      factory = factoryOf(keys, new NodeJudge(authorities, revoked, false));
+      branchFactory = factoryOf(keys, new NodeJudge(authorities, revoked, true));
+      certificate = own;
       identity = holder;
     } catch (GeneralSecurityException | RuntimeException e) {
       throw new IOException("cannot use " + settings.credential() + " with " + settings.ca() + " and any trust.json beside it: " + e, e);
     }
+  }
+
+  private static SSLSocketFactory factoryOf(KeyManagerFactory keys, NodeJudge judge) throws GeneralSecurityException {
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), new TrustManager[] {judge}, null);
+    return context.getSocketFactory();
   }
 
   private static List<byte[]> blocks(String pem, String label) {
@@ -131,9 +144,12 @@ final class Credentials {
   }
 
   /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
-  private record NodeJudge(Set<TrustAnchor> authorities, Map<BigInteger, Long> revoked) implements X509TrustManager {
+  private record NodeJudge(Set<TrustAnchor> authorities, Map<BigInteger, Long> revoked, boolean branch) implements X509TrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+      if (branch) {
+        return; // The handshake still proves the key, which BranchKey then judges.
+      }
       try {
         PKIXParameters parameters = new PKIXParameters(authorities);
         parameters.setRevocationEnabled(false); // PKIX does not know revocations of whole names.

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,17 +46,19 @@ final class Dialer {
     raw.setTcpNoDelay(true);
     raw.setSoTimeout(patienceMs);
     raw.connect(settings.proxy() == Proxy.NO_PROXY ? new InetSocketAddress(place.getHostString(), place.getPort()) : place, patienceMs);
-    SSLSocket socket = (SSLSocket) credentials.factory().createSocket(raw, place.getHostString(), place.getPort(), true);
+    SSLSocket socket = (SSLSocket) credentials.factory(target.branch()).createSocket(raw, place.getHostString(), place.getPort(), true);
     SSLParameters parameters = socket.getSSLParameters();
     parameters.setProtocols(new String[] {"TLSv1.3"});
     parameters.setApplicationProtocols(new String[] {protocol});
     socket.setSSLParameters(parameters);
     socket.startHandshake();
-    Identity peer = Identity.of((X509Certificate) socket.getSession().getPeerCertificates()[0]);
-    if (target.isVoter() && !(peer.name().equals(target.voter()) && peer.roles().contains("voter"))) {
-      throw new IOException(peer.name() + " answers there, and not the voter " + target.voter());
-    }
     Frames frames = new Frames(raw, socket);
+    if (target.isVoter()) {
+      Identity peer = Identity.of(frames.certificate);
+      if (!(peer.name().equals(target.voter()) && peer.roles().contains("voter"))) {
+        throw new IOException(peer.name() + " answers there, and not the voter " + target.voter());
+      }
+    }
     if (protocol.equals(HTTP)) {
       raw.setSoTimeout(TIMEOUT_MS); // A stream is never silent for that long.
     } else {

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLSocket;
 import tally.verify.Encoder;
 
@@ -16,12 +17,15 @@ final class Frames implements AutoCloseable {
   private static final int MAX_ANSWER = 16 << 20;
   private static final int MAX_HEAD = 8192;
 
+  /** That of the far end. */
+  final X509Certificate certificate;
   private final Socket raw;
   private final DataInputStream in;
   private final OutputStream out;
 
   Frames(Socket raw, SSLSocket socket) throws IOException {
     this.raw = raw;
+    certificate = (X509Certificate) socket.getSession().getPeerCertificates()[0];
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     out = socket.getOutputStream();
   }

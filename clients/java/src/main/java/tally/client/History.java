@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import tally.v1.Common.Entry;
 import tally.v1.Common.Kind;
 import tally.v1.Ledger;
@@ -25,7 +26,8 @@ import tally.verify.State;
  * One account's past movements, oldest first. Each proved line names the one before it, so none can be left out.
  * Those links lead backwards. To hold only one page, it walks back to find where each page starts, and reads them again on the way forward.
  */
-final class History {
+public final class History {
+  static final int MAX_PAGE = 1000;
   private static final long NONE = -1;
   private static final ByteString EXPIRY_RESULT = ByteString.copyFrom(new byte[1]);
 
@@ -38,6 +40,7 @@ final class History {
   private record Page(List<Movement> movements, long before, boolean withheld, boolean unlined) {}
 
   private final Nodes nodes;
+  private final Supplier<List<Target>> sources;
   private final Duration timeout;
   private final long account;
   private final long from;
@@ -47,22 +50,25 @@ final class History {
   private long next;
 
   /** Covers the entries from an index up to the account's last, which must be proved. */
-  History(Nodes nodes, Duration timeout, long account, long from, long last, int pageSize) {
+  History(Nodes nodes, Supplier<List<Target>> sources, Duration timeout, long account, long from, long last, int pageSize) {
     this.nodes = nodes;
+    this.sources = sources;
     this.timeout = timeout;
     this.account = account;
     this.from = from;
     this.pageSize = pageSize;
     next = from;
-    starts.push(last);
+    if (last >= from) {
+      starts.push(last);
+    }
   }
 
   /** Returns the next movement, or null after the last. */
-  Movement next() throws TallyException {
+  public Movement next() throws TallyException {
     while (ready.isEmpty() && !starts.isEmpty()) {
       long start = starts.peek();
       long floor = next;
-      Page page = nodes.ask(nodes.readers(), Deadline.after(timeout), node -> read(node, start, floor));
+      Page page = nodes.ask(sources.get(), Deadline.after(timeout), node -> read(node, start, floor));
       if (page.before >= floor && page.movements.size() < pageSize) {
         nodes.moveOn(); // A learner could cut every page to one movement.
       }
@@ -90,13 +96,33 @@ final class History {
     return own.concat(before.substring(before.size() - (int) size));
   }
 
+  /** Reads a branch's page, which has no proofs. */
+  private Page asSaid(GetHistoryResponse answer, long start, long floor) throws ProofException {
+    List<Movement> movements = new ArrayList<>();
+    long index = start;
+    for (int i = 0; i < answer.getEntriesCount() && index >= floor; i++) {
+      Ledger.Movement said = answer.getMovements(i);
+      if (!said.hasProof()) {
+        return new Page(movements, index, false, true);
+      }
+      Line line = said.getProof().getLine();
+      require(answer.getEntries(i).getIndex() == index && line.getPrevious() <= index, "a page of history leaves out an entry");
+      movements.add(Movements.movement(account, index, said.getProof().getTimeMs(), line, said.getHidden() ? null : answer.getEntries(i)));
+      index = line.getPrevious() == index ? NONE : line.getPrevious();
+    }
+    return new Page(movements, index, false, false);
+  }
+
   private Page read(Node node, long start, long floor) throws IOException, ProofException, InterruptedException {
     GetHistoryRequest request = GetHistoryRequest.newBuilder().setAccount(account).setStart(start).setDownTo(floor).setLimit(pageSize)
         .setAttachments(true).setProveResults(true).setProvedIndex(start + 1).setCompact(true).setHurry(true).build();
     GetHistoryResponse answer = node.call("LedgerService/GetHistory", request, GetHistoryResponse.parser());
+    require(answer.getEntriesCount() > 0 && answer.getEntriesCount() == answer.getMovementsCount(), "a page of history is incomplete");
+    if (node.target.branch()) {
+      return asSaid(answer, start, floor);
+    }
     Merkle log = nodes.trust.check(node.certificate(answer.getCertificate()));
     State state = node.state(answer.getState(), ByteString.EMPTY);
-    require(answer.getEntriesCount() > 0 && answer.getEntriesCount() == answer.getMovementsCount(), "a page of history is incomplete");
     List<Movement> movements = new ArrayList<>();
     ByteString entryPath = ByteString.EMPTY;
     ByteString resultPath = ByteString.EMPTY;
@@ -124,7 +150,7 @@ final class History {
       } else {
         require(Leaves.resultHash(said.getResultSalt(), EXPIRY_RESULT).equals(proof.getResultHash()), "an entry is not the expiry of holds");
       }
-      movements.add(Commands.movement(account, index, proof.getTimeMs(), line, said.getHidden() ? null : entry));
+      movements.add(Movements.movement(account, index, proof.getTimeMs(), line, said.getHidden() ? null : entry));
       index = line.getPrevious() == index ? NONE : line.getPrevious();
     }
     return new Page(movements, index, withheld, false);

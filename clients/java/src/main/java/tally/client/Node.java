@@ -89,16 +89,18 @@ final class Node implements AutoCloseable {
   private final Dialer dialer;
   private final Trust trust;
   private final Executor threads;
+  private final BranchKey key;
   private final AtomicLong tags = new AtomicLong();
   private final ReentrantLock sending = new ReentrantLock();
   private volatile Session session;
   private volatile boolean closed;
 
-  Node(Target target, Dialer dialer, Trust trust, Executor threads) {
+  Node(Target target, Dialer dialer, Trust trust, Executor threads, BranchKey key) {
     this.target = target;
     this.dialer = dialer;
     this.trust = trust;
     this.threads = threads;
+    this.key = key;
   }
 
   <T> T call(String method, Message request, Parser<T> parser) throws IOException, InterruptedException {
@@ -108,6 +110,7 @@ final class Node implements AutoCloseable {
     sending.lockInterruptibly();
     try {
       used = connect();
+      checkKey(used);
       used.calls.put(tag, answer);
       if (used.answerDue == null) {
         used.answerDue = Deadline.after(SILENCE);
@@ -124,6 +127,17 @@ final class Node implements AutoCloseable {
       throw new IOException("it has stopped answering", e);
     } finally {
       used.calls.remove(tag);
+    }
+  }
+
+  private void checkKey(Session used) throws IOException, InterruptedException {
+    try {
+      if (target.branch() && !dialer.credentials.isOwn(used.frames.certificate)) {
+        key.check(used.frames.certificate);
+      }
+    } catch (IOException e) {
+      tryAnotherConnection(); // The branch may have a newer key.
+      throw e;
     }
   }
 

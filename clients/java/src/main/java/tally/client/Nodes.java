@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +52,7 @@ final class Nodes implements AutoCloseable {
   }
 
   Node node(Target target) {
-    Node node = known.computeIfAbsent(target, at -> new Node(at, dialer, trust, threads));
+    Node node = known.computeIfAbsent(target, at -> new Node(at, dialer, trust, threads, new BranchKey(this, threads)));
     if (closed) {
       node.close();
     }
@@ -66,6 +67,10 @@ final class Nodes implements AutoCloseable {
   List<Target> readers() {
     List<String> learners = dialer.settings.learners();
     return learners.isEmpty() || learners.stream().anyMatch(trust::hasLeft) ? everybody() : learners.stream().distinct().map(Target::anyAt).toList();
+  }
+
+  List<Target> branchesFirst() {
+    return Stream.concat(dialer.settings.branches().stream().map(address -> new Target(address, "", true)), readers().stream()).toList();
   }
 
   List<Target> everybody() {
@@ -106,6 +111,7 @@ final class Nodes implements AutoCloseable {
     Race<T> race = new Race<>(question);
     List<Target> order = new ArrayList<>(targets);
     Collections.rotate(order, -Math.max(0, order.indexOf(favourite)));
+    order.sort(Comparator.comparing(target -> !target.branch()));
     order.forEach(race::enter);
     try {
       return race.run(deadline);

@@ -41,8 +41,8 @@ final class Payer implements AutoCloseable {
     resultReaders.allowCoreThreadTimeOut(true);
   }
 
-  Call pay(Payment payment, UUID id, Deadline deadline) {
-    Call call = new Call(payment, id, identity.name(), deadline);
+  Call send(ByteString command, String memo, UUID id, Deadline deadline) {
+    Call call = new Call(command, memo, id, identity.name(), deadline);
     try {
       nodes.checkUsable();
       if (!identity.roles().contains("client")) {

@@ -1,12 +1,9 @@
 package tally.client;
 
-import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * A transfer under a reference. The ledger books an owner's reference once, however often it is sent.
@@ -21,40 +18,16 @@ import java.util.regex.Pattern;
  */
 public record Payment(long from, long to, long amount, String reference, Optional<Instant> date,
     String payee, String asset, String memo, long after) {
-  private static final int MAX_REFERENCE = 128;
-  private static final Instant LAST_DATE = Instant.parse("9999-12-31T23:59:59Z");
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
-  private static final Pattern ASSET = Pattern.compile("[A-Z0-9]{0,12}");
-
   /** Throws {@link IllegalArgumentException} for what the ledger would never book. */
   public Payment {
-    Objects.requireNonNull(date, "date");
-    Objects.requireNonNull(payee, "payee");
-    check(from != to, "a payment needs two different accounts");
-    check(amount > 0, "the amount must be positive");
-    checkUnicode(reference, "reference");
-    checkUnicode(memo, "memo");
-    check(!reference.isEmpty() && ByteString.copyFromUtf8(reference).size() <= MAX_REFERENCE, "the reference must have 1 to 128 bytes");
-    check(!reference.startsWith(" ") && !reference.endsWith(" ") && reference.chars().noneMatch(c -> c < ' ' || c == 0x7f),
-        "the reference must have no control character, and no space at either end");
-    check(date.isEmpty() || !date.get().isBefore(Instant.ofEpochMilli(1)) && date.get().isBefore(LAST_DATE),
-        "the date must be after the start of 1970, and before the year 10000");
-    check(payee.isEmpty() || NAME.matcher(payee).matches(), "the payee must be a name of 1 to 64 letters, digits and . _ @ -");
-    check(ASSET.matcher(asset).matches(), "the asset must be up to 12 capital letters and digits, such as EUR");
-    check(after >= 0, "an index cannot be negative");
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new IllegalArgumentException(message);
-    }
-  }
-
-  /** Java would encode half a surrogate pair as "?", and two references would become one. */
-  private static void checkUnicode(String text, String field) {
-    if (Objects.requireNonNull(text, field).codePoints().anyMatch(c -> c >= Character.MIN_SURROGATE && c <= Character.MAX_SURROGATE)) {
-      throw new IllegalArgumentException("the " + field + " has half a surrogate pair");
-    }
+    Checks.accounts(from, to);
+    Checks.atLeast(1, "the amount", amount);
+    Checks.reference("the reference", reference);
+    Checks.date(date);
+    Checks.optionalName("the payee", payee);
+    Checks.asset(asset);
+    Checks.unicode("the memo", memo);
+    Checks.atLeast(0, "after", after);
   }
 
   /** A payment with no date, payee, asset or memo. The ledger never forgets an undated reference, but holds only so many. */

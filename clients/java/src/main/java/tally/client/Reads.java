@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Optional;
 import tally.v1.Common.Entry;
 import tally.v1.Common.Freshness;
+import tally.v1.Ledger.Account;
 import tally.v1.Ledger.GetBalanceRequest;
 import tally.v1.Ledger.GetBalanceResponse;
 import tally.v1.Log.BarrierRequest;
@@ -32,7 +33,25 @@ record Reads(Trust trust) {
     return trust.checkBarrier(challenge, answer);
   }
 
+  private static Optional<Balance> asSaid(Node branch, long account, Freshness.Builder fresh)
+      throws IOException, ProofException, InterruptedException {
+    GetBalanceRequest request = GetBalanceRequest.newBuilder().setAccount(account).setFreshness(fresh).build();
+    GetBalanceResponse answer = branch.call("LedgerService/GetBalance", request, GetBalanceResponse.parser());
+    Account a = answer.getAccount();
+    long index = answer.getVerified().getIndex();
+    require(answer.hasAccount() && a.getNumber() == account && index >= fresh.getMinIndex(), "the branch answers another question");
+    return Optional.of(new Balance(account, a.getOwner(), a.getAsset(), a.getBalance(), a.getHeld(), a.getCredit(),
+        a.getIssuing(), a.getFrozen(), a.getClosed(), a.getLast(), index, branch.target.address()));
+  }
+
+  Optional<Balance> currentBalance(Node node, long account) throws IOException, ProofException, InterruptedException {
+    return node.target.branch() ? asSaid(node, account, Freshness.newBuilder().setBarrier(true)) : balance(node, account, barrier(node));
+  }
+
   Optional<Balance> balance(Node node, long account, long minIndex) throws IOException, ProofException, InterruptedException {
+    if (node.target.branch()) {
+      return asSaid(node, account, Freshness.newBuilder().setMinIndex(minIndex));
+    }
     GetBalanceRequest request = GetBalanceRequest.newBuilder().setAccount(account).setProve(true).setAttest(true)
         .setFreshness(Freshness.newBuilder().setMinIndex(minIndex)).setProvedIndex(Math.max(minIndex, 1)).build();
     GetBalanceResponse answer = node.call("LedgerService/GetBalance", request, GetBalanceResponse.parser());

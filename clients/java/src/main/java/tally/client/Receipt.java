@@ -42,8 +42,10 @@ public final class Receipt {
         case "reference_reused":
           throw new RefusedException(code, "entry " + in.u64() + " booked something else under this reference", new Receipt(entry, result, own));
         default:
-          String why = code.equals("displaced") ? "this try does not name the last refusal of its reference" : "the ledger refused the payment";
-          throw new RefusedException(code, why + "; to try again, send it withAfter(" + own + ")", new Receipt(entry, result, own));
+          String why = code.equals("displaced") ? "this try does not name the last refusal of its reference" : "the ledger refused the command";
+          long leg = result.size() > 2 ? in.skip(Long.BYTES).u32() : 0;
+          why += leg == 0 ? "" : " at leg " + leg;
+          throw new RefusedException(code, why + "; to try its reference again, send it with after " + own, new Receipt(entry, result, own));
       }
     } catch (ProofException e) {
       throw new UnknownOutcomeException("entry " + own + " is saved, but its result cannot be read: " + e.getMessage(), entry.id());

@@ -39,7 +39,7 @@ final class Rows {
     long credit = extras.u64();
     int status = extras.u8();
     return Optional.of(new Balance(number, shortText(used(terms).skip(32)), shortText(used(terms).skip(17)), balance, held, credit,
-        used(terms).skip(16).u8() == 1, status == 1, status == 2, last, state.size()));
+        used(terms).skip(16).u8() == 1, status == 1, status == 2, last, state.size(), ""));
   }
 
   static Owner owner(RowProof proof, State state) throws ProofException {

@@ -1,5 +1,7 @@
 package tally.client;
 
+import static tally.client.Checks.check;
+
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonParseException;
@@ -17,7 +19,7 @@ import tally.verify.Genesis;
 import tally.verify.ProofException;
 
 /** A user's connection.json. */
-record Settings(Genesis genesis, Path credential, Path ca, Proxy proxy, List<String> learners, List<String> voters) {
+record Settings(Genesis genesis, Path credential, Path ca, Proxy proxy, List<String> learners, List<String> voters, List<String> branches) {
   private static final Set<String> FIELDS = Set.of("version", "genesis", "credential", "ca", "proxy", "learners", "voters", "branches");
 
   /** Reads the file, or the one in a folder. */
@@ -35,7 +37,8 @@ record Settings(Genesis genesis, Path credential, Path ca, Proxy proxy, List<Str
       Genesis genesis = Genesis.parse(text(file.resolveSibling(json.get("genesis").getAsString())));
       check(genesis.machine().equals("ledger"), "the cluster runs the state machine " + genesis.machine() + ", and not the ledger");
       return new Settings(genesis, file.resolveSibling(json.get("credential").getAsString()), file.resolveSibling(json.get("ca").getAsString()),
-          proxy(json.has("proxy") ? json.get("proxy").getAsString() : ""), addresses(json.get("learners")), addresses(json.get("voters")));
+          proxy(json.has("proxy") ? json.get("proxy").getAsString() : ""), addresses(json.get("learners")), addresses(json.get("voters")),
+          addresses(json.get("branches")));
     } catch (JsonParseException | IllegalStateException | IllegalArgumentException | UnsupportedOperationException | ProofException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -43,12 +46,6 @@ record Settings(Genesis genesis, Path credential, Path ca, Proxy proxy, List<Str
 
   static String text(Path file) throws IOException {
     return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-  }
-
-  private static void check(boolean condition, String message) {
-    if (!condition) {
-      throw new IllegalArgumentException(message);
-    }
   }
 
   private static List<String> addresses(JsonElement json) {

@@ -13,10 +13,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import tally.v1.LedgerCommandOuterClass.LedgerCommand;
 import tally.verify.Trust;
 
 /**
- * A member's connection to a cluster. It returns only what two voters have signed. Make one, and share it between threads.
+ * A member's connection to a cluster. It returns only what two voters have signed, or what its own branch says.
+ * Make one, and share it between threads.
  *
  * <pre>{@code
  * try (Tally tally = Tally.connect(Path.of("alice"))) {
@@ -81,7 +83,34 @@ public final class Tally implements AutoCloseable {
    * All calls with one id and payment are one entry, with one outcome.
    */
   public Receipt pay(Payment payment, UUID id) throws TallyException {
-    Call call = payer.pay(payment, id, Deadline.after(timeout));
+    return await(send(payment, id));
+  }
+
+  /** Books any command of the ledger, with the fields of docs/ledger.md. It ends as {@link #pay(Payment)} does. */
+  public Receipt execute(LedgerCommand command) throws TallyException {
+    return execute(command, null);
+  }
+
+  /** As {@link #execute(LedgerCommand)}, under the id of an {@link UnknownOutcomeException}. If that is null, the command's own id counts. */
+  public Receipt execute(LedgerCommand command, UUID id) throws TallyException {
+    return await(send(command, id));
+  }
+
+  /** As {@link #execute(LedgerCommand, UUID)}, without blocking. */
+  public CompletableFuture<Receipt> executeAsync(LedgerCommand command, UUID id) {
+    return send(command, id).future;
+  }
+
+  private Call send(Payment payment, UUID id) {
+    return payer.send(Commands.encode(payment), payment.memo(), id, Deadline.after(timeout));
+  }
+
+  private Call send(LedgerCommand command, UUID id) {
+    UUID given = id != null || command.getId().isEmpty() ? id : UUID.fromString(command.getId());
+    return payer.send(Commands.encode(command), Checks.unicode("the memo", command.getMemo()), given, Deadline.after(timeout));
+  }
+
+  private static Receipt await(Call call) throws TallyException {
     try {
       return call.future.get();
     } catch (ExecutionException e) {
@@ -102,7 +131,7 @@ public final class Tally implements AutoCloseable {
 
   /** As {@link #pay(Payment, UUID)}, without blocking. */
   public CompletableFuture<Receipt> payAsync(Payment payment, UUID id) {
-    return payer.pay(payment, id, Deadline.after(timeout)).future;
+    return send(payment, id).future;
   }
 
   /**
@@ -111,7 +140,7 @@ public final class Tally implements AutoCloseable {
    * @throws RefusedException with {@code no_account} if it is proved not to be open, and {@code denied} if it is another owner's
    */
   public Balance balance(long account) throws TallyException {
-    return balance(account, node -> reads.balance(node, account, reads.barrier(node)));
+    return balance(account, node -> reads.currentBalance(node, account));
   }
 
   /**
@@ -119,15 +148,23 @@ public final class Tally implements AutoCloseable {
    * To read your own payment, give its receipt's index plus one.
    */
   public Balance balance(long account, long minIndex) throws TallyException {
-    if (minIndex < 0) {
-      throw new IllegalArgumentException("an index cannot be negative");
-    }
+    Checks.atLeast(0, "an index", minIndex);
     return balance(account, node -> reads.balance(node, account, minIndex));
   }
 
   private Balance balance(long account, Nodes.Question<Optional<Balance>> question) throws TallyException {
-    return nodes.ask(nodes.readers(), Deadline.after(timeout), question)
+    return nodes.ask(nodes.branchesFirst(), Deadline.after(timeout), question)
         .orElseThrow(() -> new RefusedException("no_account", "account " + Long.toUnsignedString(account) + " is not open"));
+  }
+
+  /** Gives an account's movements from an index on, oldest first. They end with the state that {@link #balance(long)} would give. */
+  public History history(long account, long since) throws TallyException {
+    return history(balance(account), since);
+  }
+
+  /** As {@link #history(long, long)}, up to the state of a balance that was read before. */
+  public History history(Balance end, long since) {
+    return new History(nodes, nodes::branchesFirst, timeout, end.account(), Checks.atLeast(0, "an index", since), end.lastIndex(), History.MAX_PAGE);
   }
 
   /**
