@@ -100,6 +100,7 @@ func optionFlags(cmd *cobra.Command, o *run.Options) {
 	flags.StringVar(&o.Tally, "tally", "", "the tally `binary` (default: the one beside tally-lab, or else a fresh build)")
 	flags.BoolVar(&o.Race, "race", false, "build tally with the race detector")
 	flags.BoolVar(&o.NoFastPath, "no-fast-path", false, "have the voters decide by randomized rounds alone")
+	flags.BoolVar(&o.TCPOnly, "tcp-only", false, "keep the links between voters to TCP")
 	flags.StringVar(&o.Dir, "dir", "", "keep the nodes' data under this `folder` (default: the temporary folder)")
 	flags.BoolVar(&o.Keep, "keep", false, "do not delete the nodes' data")
 	flags.StringVar(&o.Logs, "logs", "", "write the nodes' logs to this `folder` (default: keep them only after a failure)")

@@ -17,6 +17,7 @@ type Fallback string
 const (
 	FallbackDown    Fallback = "the other voter does not answer"
 	FallbackProxy   Fallback = "this voter has a proxy"
+	FallbackChosen  Fallback = "this voter was started with --tcp-only"
 	FallbackBlocked Fallback = "UDP does not get through"
 )
 
@@ -51,6 +52,8 @@ func (l *peerLink) status() (s LinkStatus) {
 	switch {
 	case !up:
 		return LinkStatus{Fallback: FallbackDown}
+	case l.cfg.TCPOnly:
+		s.Fallback = FallbackChosen
 	case !l.cfg.Transport.Direct():
 		s.Fallback = FallbackProxy
 	default:

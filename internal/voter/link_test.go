@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tally/internal/consensus"
+	"tally/internal/net/transport"
 	"tally/verify"
 )
 
@@ -35,4 +36,14 @@ func TestALinkUsesOnePathAndSkipsThoseThatAreDown(t *testing.T) {
 	wantQueued([]string{"b"}, 0, 0, 1)
 	l.tcp[2].setConn(nil, nil)
 	wantQueued(nil, 0, 0, 0)
+}
+
+func TestALinkThatKeepsToTCPDoesNotWaitForUDP(t *testing.T) {
+	l := newPeerLink(Config{TCPOnly: true}, verify.Seat{}, nil)
+	if l.triesUDP() || l.ready() {
+		t.Fatal("it tries UDP, or is ready with no connection")
+	}
+	if l.tcp[1].setConn(new(transport.Conn), func() {}); !l.ready() {
+		t.Fatal("it is not ready with a connection over TCP")
+	}
 }

@@ -44,7 +44,7 @@ func (v *Voter) PrepareSwap(ctx context.Context, swap Swap) {
 
 // ready reports that the link has the best connection that it can get.
 func (l *peerLink) ready() bool {
-	if l.cfg.Transport.Direct() {
+	if l.triesUDP() {
 		return l.working() != nil
 	}
 	return slices.ContainsFunc(l.tcp[:], func(p *path) bool { return p.connected() != nil })

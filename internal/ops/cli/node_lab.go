@@ -22,7 +22,7 @@ import (
 
 // labSwitches are the flags that a node has only when it is built for the lab.
 type labSwitches struct {
-	noFastPath            bool
+	noFastPath, tcpOnly   bool
 	disk, cpuProfile, lie string
 }
 
@@ -30,6 +30,9 @@ func (s *labSwitches) bind(flags *pflag.FlagSet) {
 	// This gains nothing for users, and so is off: it raises the median to about 69 ms (journal/slow-steps.md).
 	// Turn it on to measure or test the randomized rounds, which otherwise run only after a fault.
 	flags.BoolVar(&s.noFastPath, "no-fast-path", false, "decide every slot by randomized rounds")
+	// This spares the parity, and is off since each lost packet then delays commands by a round trip (journal/link-parity.md).
+	// Turn it on to compare TCP with UDP on a real network.
+	flags.BoolVar(&s.tcpOnly, "tcp-only", false, "send to the other voters over TCP alone")
 	flags.StringVar(&s.disk, "lab-disk", "", "let the lab's controller in this folder trace and slow the disk")
 	flags.StringVar(&s.lie, "lab-lie", "", "from each SIGUSR2, spoil what is relayed if this file holds a seed")
 	flags.StringVar(&s.cpuProfile, "cpu-profile", "", "write a CPU profile, from one SIGUSR1 to the next, to this file")
@@ -41,7 +44,7 @@ func bindLabPlan(flags *pflag.FlagSet, plan *site.Plan) {
 }
 
 func (s *labSwitches) apply(c *node.Config) (err error) {
-	c.NoFastPath = s.noFastPath
+	c.NoFastPath, c.TCPOnly = s.noFastPath, s.tcpOnly
 	if s.cpuProfile != "" {
 		go profileOnSignal(s.cpuProfile, c.Logger)
 	}

@@ -44,6 +44,7 @@ type Config struct {
 	// Archive is where nodes put old segments if the scenario has retention. It may be empty.
 	Archive    string
 	NoFastPath bool
+	TCPOnly    bool
 	// Direct leaves the links to the real network; see [Layout.CheckDirect].
 	Direct     bool
 	Processors Processors

@@ -154,6 +154,9 @@ func (n *Node) arguments() ([]string, error) {
 	} else if c.NoFastPath {
 		args = append(args, "--no-fast-path")
 	}
+	if n.votes() && c.TCPOnly {
+		args = append(args, "--tcp-only")
+	}
 	n.disk = tracedisk.Control{Dir: filepath.Join(n.dir, "disk"), Traced: n.mayMeet(scenario.PowerCut)}
 	if n.votes() {
 		n.disk.MiBPerSecond = c.Scenario.VoterDiskMiB

@@ -45,7 +45,7 @@ func (m *machine) findTally(ctx context.Context) (string, error) {
 // canUse reports whether there is a binary at the path with all the switches that this run needs.
 func (m *machine) canUse(path string) bool {
 	info, err := os.Stat(path)
-	return err == nil && info.Mode().IsRegular() && (isLabBuild(path) || !m.NoFastPath && m.Profiles == "" && !m.sc.NeedsLabBuild())
+	return err == nil && info.Mode().IsRegular() && (isLabBuild(path) || !m.NoFastPath && !m.TCPOnly && m.Profiles == "" && !m.sc.NeedsLabBuild())
 }
 
 func isLabBuild(path string) bool {

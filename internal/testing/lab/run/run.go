@@ -29,6 +29,7 @@ type Options struct {
 	// Race builds tally with the race detector; a race then counts as a crash.
 	Race       bool
 	NoFastPath bool
+	TCPOnly    bool
 	// Dir is where the nodes' data goes, in a folder of the run's own.
 	Dir string
 	// Keep leaves that folder in place.
