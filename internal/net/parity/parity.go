@@ -69,8 +69,9 @@ var products = func() (table [256][256]byte) {
 
 // addSymbol adds c times s to sum, which must be long enough. In this field that also subtracts it.
 func addSymbol(sum []byte, c byte, s Symbol) {
-	sum[0] ^= products[c][byte(s.Len()>>8)]
-	sum[1] ^= products[c][byte(s.Len())]
+	// Most symbols have the same length, so with that as the first index two rows of the table serve, and stay in the cache.
+	sum[0] ^= products[byte(s.Len()>>8)][c]
+	sum[1] ^= products[byte(s.Len())][c]
 	field.GalMulSliceXor(c, s.Head, sum[Overhead:])
 	if len(s.Tail) > 0 {
 		field.GalMulSliceXor(c, s.Tail, sum[Overhead+len(s.Head):])
