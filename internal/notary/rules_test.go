@@ -93,11 +93,19 @@ func TestRequestsAndAnswersSurviveEncoding(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
+	f.Add(Ticket{1, 2, 3, []Link{{4}}}.Append(nil))
+	f.Add(Grant{1, 2, 3, ChainEnd{4, Link{5}}}.Append(nil))
 	f.Add(Request{From: make([]Digest, MaxFrom)}.Append(nil))
 	f.Add(Request{From: make([]Digest, MaxFrom+1)}.Append(nil))
 	f.Add(Answer{Recorded, ID{1}, 2, true}.Append(nil))
 	f.Add(Answer{}.Append(nil))
 	f.Fuzz(func(t *testing.T, raw []byte) {
+		if ticket, err := ParseTicket(raw); err == nil && (len(ticket.Chain) > MaxChain || !bytes.Equal(ticket.Append(nil), raw)) {
+			t.Errorf("%x is read as %+v", raw, ticket)
+		}
+		if grant, err := ParseGrant(raw); err == nil && !bytes.Equal(grant.Append(nil), raw) {
+			t.Errorf("%x is read as %+v", raw, grant)
+		}
 		if r, err := ParseRequest(raw); err == nil && (len(r.From) > MaxFrom || !bytes.Equal(r.Append(nil), raw)) {
 			t.Errorf("it takes the request %+v", r)
 		}

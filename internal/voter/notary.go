@@ -1,18 +1,15 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/notary"
 	"tally/internal/recovery/rollback"
 	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
 	"tally/verify"
 )
 
@@ -23,7 +20,6 @@ type NotaryStatus struct {
 	Vouched bool           // that notary has recorded every vote of the listed key, so this disk counts in an unattended start
 	Marked  bool           // its mark proves its disk for the listed key, whatever has become of that key's notary
 	Waiting time.Duration  // for how long the call in hand has had no answer
-	Latency time.Duration  // of the last call that had one
 	Err     error          // of the last attempt, if it failed
 }
 
@@ -98,54 +94,6 @@ func newRecordID() (id notary.RecordID) {
 func (v *Voter) openRecord(ctx context.Context, id notary.RecordID, call func(context.Context, notary.Request) (notary.Answer, error)) (notary.Binding, error) {
 	answer, err := call(ctx, notary.Request{Cluster: v.cluster(), Binding: notary.Binding{Record: id}})
 	return notary.Binding{Notary: answer.Notary, Record: id}, err
-}
-
-// PORT: calls do not overlap. That needs a notary that takes several requests, each with its Reach and certificate.
-
-// keepNotarising has the notary record each finished sync. The store's own note of that sync overlaps the call, and the next sync overlaps both.
-func (s *session) keepNotarising(ctx context.Context) error {
-	if !s.notarised {
-		s.endIfWithoutItsNotary() // It may have been given one as it started.
-	}
-	var shown verify.Certificate
-	for {
-		var request notary.Request
-		select {
-		case <-ctx.Done():
-			return nil
-		case request = <-s.calls:
-		}
-		var answer notary.Answer
-		var callErr error
-		answered := make(chan struct{})
-		calling, cancel := context.WithCancel(ctx)
-		go func() {
-			defer close(answered)
-			answer, callErr = s.voter.notary.call(calling, request)
-		}()
-		err := s.voter.whileFull(ctx, func() error { return s.store.NoteSynced(store.Position(s.synced.Load())) })
-		if err != nil {
-			cancel()
-		}
-		<-answered
-		cancel()
-		switch {
-		case answer.Verdict == notary.Stale:
-			s.reverted.Store(true)
-			return errStale
-		case err != nil || callErr != nil:
-			return cmp.Or(err, callErr)
-		case answer.Verdict == notary.Unknown:
-			return fmt.Errorf("%w: %s", ErrReload, rollback.CauseNewNotary)
-		}
-		// A machine that has gone back with its memory makes no start, and meets its notary anew in a call.
-		if c := s.voter.notary.certified(); c != shown {
-			if shown = c; c.After(s.voter.cfg.Replica.View().Certificate.Tail) {
-				s.hear(c)
-			}
-		}
-		s.step(s.notaryAnswered)
-	}
 }
 
 func (v *Voter) notaryStatus(r consensus.Report) NotaryStatus {

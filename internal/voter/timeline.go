@@ -14,7 +14,12 @@ type timeline struct {
 	batches []timedBatch // oldest first
 	// How many of them have come so far. None of these is over the one before.
 	cut, syncing, synced, notarised int
-	asked                           []int // how many each call that is under way covers
+	asked                           []timedCall // those under way, oldest first
+}
+
+type timedCall struct {
+	number uint64
+	covers int
 }
 
 type timedBatch struct {
@@ -44,13 +49,15 @@ func (t *timeline) follow(out consensus.Output, seat int) {
 	}
 }
 
-func (t *timeline) notaryAsked() { t.asked = append(t.asked, t.synced) }
+func (t *timeline) notaryAsked(call uint64) { t.asked = append(t.asked, timedCall{call, t.synced}) }
 
 func (t *timeline) syncEnded() { t.advance(stage.Sync, &t.synced, t.syncing) }
 
-func (t *timeline) notaryAnswered() {
-	t.advance(stage.Notary, &t.notarised, t.asked[0])
-	t.asked = slices.Delete(t.asked, 0, 1)
+func (t *timeline) notaryAnswered(call uint64) {
+	for len(t.asked) > 0 && t.asked[0].number <= call {
+		t.advance(stage.Notary, &t.notarised, t.asked[0].covers)
+		t.asked = slices.Delete(t.asked, 0, 1)
+	}
 }
 
 func (t *timeline) advance(ended stage.Stage, from *int, to int) {
@@ -77,9 +84,9 @@ func (t *timeline) certified(batch *consensus.Batch) stage.Trip {
 			*n--
 		}
 	}
-	for call, n := range t.asked {
-		if n > i {
-			t.asked[call]--
+	for n, call := range t.asked {
+		if call.covers > i {
+			t.asked[n].covers--
 		}
 	}
 	return trip
@@ -101,7 +108,7 @@ func (s *session) syncEnded(now consensus.Clock) {
 	s.core.Synced(now)
 }
 
-func (s *session) notaryAnswered(now consensus.Clock) {
-	s.timeline.notaryAnswered()
-	s.core.Notarised(now)
+func (s *session) notaryAnswered(now consensus.Clock, call uint64) {
+	s.timeline.notaryAnswered(call)
+	s.core.Notarised(now, call)
 }

@@ -19,11 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/base/wait"
 	"tally/internal/base/wire"
 	"tally/internal/notary"
 	"tally/internal/notary/record"
 	"tally/internal/storage/disk"
-	"tally/verify"
 )
 
 const headName, recordsDir, lockName = "registry", "records", "lock"
@@ -34,8 +34,8 @@ var (
 	ErrExists = errors.New("the notary's data is sound, so nothing was changed")
 )
 
-// Registry is safe for concurrent use. Its state is always what the disk durably holds, until a write fails.
-// From then on it answers nothing.
+// Registry is safe for concurrent use. It decides in memory, and answers once the disk holds what it had decided by then.
+// One write serves all that was decided during the last. Once a write has failed it answers nothing.
 type Registry struct {
 	fs     disk.FS
 	dir    string
@@ -45,9 +45,13 @@ type Registry struct {
 	requests, syncs, syncTime atomic.Int64
 	busySince                 atomic.Pointer[time.Time]
 
-	glance  sync.Mutex // held, beside mu, to change a record; never during a write
-	mu      sync.Mutex
+	mu      sync.Mutex // never held during a write
 	state   notary.State
+	changes uint64                   // counts those of the state
+	unsaved map[notary.RecordID]bool // the records that have changed since the last write began, and whether each is new
+
+	saved   atomic.Uint64 // how many of the changes are durable
+	saving  wait.Mutex
 	written map[notary.RecordID]*record.Record // the files that this run has changed
 	failure error
 }
@@ -76,7 +80,7 @@ func Create(fsys disk.FS, dir string) error {
 	}
 	clear(r.state.Records)
 	rand.Read(r.state.ID[:])
-	return r.writeHead()
+	return r.writeHead(0)
 }
 
 // Open locks the registry in a folder and reads it.
@@ -98,7 +102,7 @@ func lock(fsys disk.FS, dir string) (*Registry, error) {
 	}
 	return &Registry{
 		fs: fsys, dir: dir, lock: held, failed: make(chan struct{}),
-		state: notary.State{Records: map[notary.RecordID]notary.Record{}}, written: map[notary.RecordID]*record.Record{},
+		state: notary.State{Records: map[notary.RecordID]notary.Record{}}, unsaved: map[notary.RecordID]bool{}, written: map[notary.RecordID]*record.Record{},
 	}, nil
 }
 
@@ -130,7 +134,7 @@ func (r *Registry) load() error {
 	if err == nil {
 		err = r.loadRecords()
 	}
-	// There may be one more, which a crash kept from being counted.
+	// There may be more, which a crash kept from being counted.
 	if err == nil && len(r.state.Records) < count {
 		return fmt.Errorf("%w: %s holds %d of %d records", ErrLost, r.dir, len(r.state.Records), count)
 	}
@@ -166,10 +170,10 @@ func (r *Registry) read(path string, decode func(*wire.Reader)) error {
 	return errors.Join(in.Done(), file.Close())
 }
 
-func (r *Registry) writeHead() error {
+func (r *Registry) writeHead(records int) error {
 	var w wire.Writer
 	w.Raw(r.state.ID[:])
-	w.U32(uint32(len(r.state.Records)))
+	w.U32(uint32(records))
 	return record.Create(r.fs, r.path(headName), w)
 }
 
@@ -195,74 +199,6 @@ func readRecord(in *wire.Reader) (held notary.Record) {
 	in.Fill(held.Cluster[:])
 	held.Voter, held.Digest, held.Certified, held.Reach = in.Text(), notary.ReadDigest(in), notary.ReadCertified(in), notary.ReadReach(in)
 	return held
-}
-
-// Decide answers a request of the voter that the transport has authenticated, once the disk holds what the answer rests on.
-func (r *Registry) Decide(voter string, request notary.Request) (notary.Answer, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	answer, changed, err := r.state.Decide(voter, request)
-	if changed != nil {
-		r.store(*changed)
-	}
-	if r.failure != nil {
-		return notary.Answer{}, r.failure
-	}
-	r.requests.Add(1)
-	return answer, err
-}
-
-// ID waits for any write in hand, so that a notary whose disk hangs does not seem to be well.
-func (r *Registry) ID() (notary.ID, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.state.ID, r.failure
-}
-
-// AllowFirstStart stores the record for the key that a genesis gives a voter. Only whoever has just made that key may call it.
-func (r *Registry) AllowFirstStart(cluster verify.ClusterID, voter string) (notary.Binding, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	binding := notary.Binding{Notary: r.state.ID}
-	rand.Read(binding.Record[:])
-	r.store(notary.First(binding.Record, cluster, voter))
-	return binding, r.failure
-}
-
-func (r *Registry) store(changed notary.Record) {
-	if r.failure != nil {
-		return
-	}
-	began := time.Now()
-	r.busySince.Store(&began)
-	r.failure = r.write(changed)
-	r.busySince.Store(nil)
-	r.syncs.Add(1)
-	r.syncTime.Add(int64(time.Since(began)))
-	if r.failure != nil {
-		close(r.failed)
-	}
-}
-
-func (r *Registry) write(changed notary.Record) (err error) {
-	_, known := r.state.Records[changed.ID]
-	r.glance.Lock()
-	r.state.Records[changed.ID] = changed
-	r.glance.Unlock()
-	if !known {
-		if err := record.Create(r.fs, r.pathOf(changed.ID), encodeRecord(changed)); err != nil {
-			return err
-		}
-		return r.writeHead()
-	}
-	file := r.written[changed.ID]
-	if file == nil {
-		if file, _, err = record.Open(r.fs, r.pathOf(changed.ID)); err != nil {
-			return err
-		}
-		r.written[changed.ID] = file
-	}
-	return file.Save(encodeRecord(changed), annexOf(changed)...)
 }
 
 // Failed is closed once a write has failed. ID then gives the cause.

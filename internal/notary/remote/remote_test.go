@@ -25,6 +25,7 @@ type served struct {
 	*pkitest.Network
 	address string
 	binding notary.Binding
+	server  *remote.Server
 }
 
 func serve(t testing.TB, fsys disk.FS, dir string, role pki.Roles) served {
@@ -34,7 +35,8 @@ func serve(t testing.TB, fsys disk.FS, dir string, role pki.Roles) served {
 	t.Cleanup(func() { _ = records.Close() })
 	s := served{Network: pkitest.New(t, "one"), binding: logtest.Must(records.AllowFirstStart(verify.ClusterID{}, "a"))}
 	node := s.Transport("a-notary", role)
-	node.Handle(transport.Notary, (&remote.Server{Registry: records}).Serve)
+	s.server = &remote.Server{Registry: records}
+	node.Handle(transport.Notary, s.server.Serve)
 	s.address = pkitest.Serve(t, node, nil)
 	return s
 }

@@ -108,7 +108,7 @@ func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
 	if g.HasNotary() && (g.record.relied || g.Lost()) {
 		g.nextDigest(record)
 	}
-	g.record.counted.newest = g.proven() || permitted
+	g.record.newest.counted = g.proven() || permitted
 	m, stamp := &g.marks, Write{g.marks.run, record}
 	m.anchored = m.anchored || g.proven() || permitted && !g.Lost()
 	if m.anchored {
@@ -120,9 +120,9 @@ func (g *Guard) BeginSync(record uint64, permitted bool) Mark {
 // Durable takes what BeginSync returned, once the disk and the notary have that record.
 func (g *Guard) Durable(mark Mark) {
 	assert(mark.Run == g.marks.run && mark.Count > g.marks.synced.Count, "R9: a mark never goes back")
-	r := &g.record
-	assert(!g.HasNotary() || r.calling && (!r.counted.asked || r.asked != r.recorded), "R16: a mark names only what the notary has recorded")
-	r.recorded, r.calling = r.asked, false
+	if g.HasNotary() {
+		g.record.answered()
+	}
 	g.marks.synced, g.counts.marked = mark, mark.Counts.Own
 }
 

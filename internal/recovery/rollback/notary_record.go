@@ -64,23 +64,26 @@ func (s Standing) WithVerdict(v notary.Verdict, unbound []verify.PublicKey) Stan
 type record struct {
 	Notarised
 	recorded notary.Digest // the last that the notary has confirmed
-	asked    notary.Digest // that of the last call
-	synced   notary.Digest
-	newest   notary.Digest // that of the last sync that has begun
-	calling  bool
-	relied   bool // a quorum may count this core's answers
+	asked    []standpoint  // of the calls under way, oldest first
+	synced   standpoint    // of the last sync that has finished
+	newest   standpoint    // of the last that has begun
+	relied   bool          // a quorum may count this core's answers
 
-	// The newest certificate that is journaled, that the last sync to begin covers, and that the last to finish does.
-	certified struct{ written, newest, synced verify.Certificate }
-	reach     struct{ newest, synced notary.Reach }
-	counted   struct{ newest, synced, asked bool } // that sync began while the voter was proven, or held a permit
+	certified verify.Certificate // the newest that is journaled
+	sum       verify.Hash        // of all that has been journaled
+	scratch   []byte
+}
 
-	sum     verify.Hash // of all that has been journaled
-	scratch []byte
+// standpoint is what the notary is to record of one sync.
+type standpoint struct {
+	digest    notary.Digest
+	certified verify.Certificate
+	reach     notary.Reach
+	counted   bool // the sync began while the voter was proven, or held a permit
 }
 
 func newRecord(n Notarised) record {
-	return record{Notarised: n, recorded: n.Digest, asked: n.Digest, synced: n.Digest, newest: n.Digest, sum: n.Digest.Hash}
+	return record{Notarised: n, recorded: n.Digest, synced: standpoint{digest: n.Digest}, newest: standpoint{digest: n.Digest}, sum: n.Digest.Hash}
 }
 
 // HasNotary reports whether this voter's votes wait for one.
@@ -121,38 +124,53 @@ func (g *Guard) BeRelied() (news bool) {
 // nextDigest gives the sync that begins now a digest of all that has been absorbed.
 func (g *Guard) nextDigest(record uint64) {
 	r := &g.record
-	assert(r.synced == r.newest, "R16: one sync runs at a time")
+	assert(r.synced.digest == r.newest.digest, "R16: one sync runs at a time")
 	g.Absorb(func(w *wire.Writer) {
 		w.U64(g.marks.run)
 		w.U64(record)
 	})
-	r.newest = notary.Digest{Syncs: r.newest.Syncs + 1, Hash: r.sum}
-	r.certified.newest, r.reach.newest = r.certified.written, g.reach()
+	r.newest = standpoint{digest: notary.Digest{Syncs: r.newest.digest.Syncs + 1, Hash: r.sum}, certified: r.certified, reach: g.reach()}
 }
 
 // NoteCertified follows each certificate that is journaled.
-func (g *Guard) NoteCertified(c verify.Certificate) { g.record.certified.written = c }
+func (g *Guard) NoteCertified(c verify.Certificate) { g.record.certified = c }
+
+// possible lists every digest that the notary may hold now.
+func (r *record) possible() []notary.Digest {
+	digests := append(make([]notary.Digest, 0, len(r.asked)+2), r.recorded)
+	for _, call := range r.asked {
+		digests = append(digests, call.digest)
+	}
+	return slices.Compact(digests)
+}
 
 func (r *record) claim() Claim {
 	if r.Binding == (notary.Binding{}) {
 		return Claim{}
 	}
-	return Claim{r.Binding.Record, slices.Compact([]notary.Digest{r.recorded, r.asked, r.synced}), r.newest}
+	return Claim{r.Binding.Record, slices.Compact(append(r.possible(), r.synced.digest)), r.newest.digest}
 }
 
 // Synced says that the disk has finished the sync in hand.
-func (g *Guard) Synced() {
-	r := &g.record
-	r.synced, r.certified.synced, r.reach.synced = r.newest, r.certified.newest, r.reach.newest
-	r.counted.synced = r.counted.newest
-}
+func (g *Guard) Synced() { g.record.synced = g.record.newest }
 
-// Ask returns the call that has the notary record the last finished sync.
+// Ask returns the request that has the notary record the last finished sync. It stands for the calls under way too.
 func (g *Guard) Ask() notary.Request {
 	r := &g.record
-	assert(!r.calling && (!r.counted.synced || r.synced.Syncs > r.recorded.Syncs), "R16: one call runs at a time, for a sync that has finished")
-	r.asked, r.calling, r.counted.asked = r.synced, true, r.counted.synced
-	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: []notary.Digest{r.recorded}, To: r.asked, Reach: r.reach.synced, Certified: r.certified.synced}
+	from, to := r.possible(), r.synced
+	assert(!to.counted || to.digest.Syncs > from[len(from)-1].Syncs, "R16: a call is for a sync that has finished")
+	if last := len(from) - 1; last > 0 && from[last] == to.digest { // Or it would pass for one that releases nothing.
+		from = from[:last]
+	}
+	r.asked = append(r.asked, to)
+	return notary.Request{Cluster: g.cluster, Binding: r.Binding, From: from, To: to.digest, Reach: to.reach, Certified: to.certified}
+}
+
+// answered follows the notary's record of the oldest call.
+func (r *record) answered() {
+	assert(len(r.asked) > 0 && (!r.asked[0].counted || r.asked[0].digest != r.recorded), "R16: a mark names only what the notary has recorded")
+	r.recorded = r.asked[0].digest
+	r.asked = slices.Delete(r.asked, 0, 1)
 }
 
 func (c Claim) put(w *wire.Writer) {

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tally/internal/consensus"
+	"tally/internal/notary"
+	"tally/verify"
+)
+
+// Both lives draw the same numbers, and journal the same. Only the commands differ.
+func TestOnlyOneLifeOfALeaderGetsATicket(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, time.Hour, 2*ms, 2*ms, 2*ms, withNotaries(ms))
+	m, idle := s.machines[s.report(a).Leader], s.report(a).Certified
+	s.runUntil(s.now+time.Second, func() bool { return s.report(a).Certified != idle })
+	s.pass(20 * ms)
+	proposes := func(id byte) bool {
+		core, run := m.clone().core, must(verify.NewRun(verify.Entry{ID: verify.NewID(s.trueTime(), [10]byte{id}), Kind: verify.KindOpaque}))
+		core.Submit(m.clock(), consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+		out := core.Flush(m.clock())
+		if out.Sync {
+			t.Error("a draft waits for a sync")
+		}
+		core.Granted(m.clock(), m.notary.tickets.Grant(*out.Ticket, s.rand.Uint64))
+		return slices.ContainsFunc(core.Flush(m.clock()).Messages, func(e consensus.Envelope) bool {
+			_, leads := consensus.Bare(e.Message).(consensus.Lead)
+			return leads
+		})
+	}
+	if got := []bool{proposes(1), proposes(1), proposes(2)}; !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("a proposal, the same again, and another leave: %v", got)
+	}
+	if m.notary.restart(); proposes(2) {
+		t.Error("it proposes once its notary has forgotten the lane")
+	}
+}
+
+// The snapshot is from before the lane's first ticket, so a notary that had only forgotten the lane would grant that again.
+func TestALaneEndsWithItsNotarysProcess(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, time.Hour, 2*ms, 2*ms, 2*ms, withNotaries(ms))
+	m := s.machines[(s.report(a).Leader+1)%3]
+	asks := func(life uint64) (lane uint64) {
+		core, tickets := m.clone().core, notary.Tickets{}
+		for now := m.clock(); now.Mono < m.clock().Mono+time.Second; now.Mono += 5 * ms {
+			if ticket := core.Flush(now).Ticket; ticket != nil {
+				lane = ticket.Lane
+				core.Granted(now, tickets.Grant(*ticket, func() uint64 { return life }))
+			}
+		}
+		return lane
+	}
+	if lanes := []uint64{asks(1), asks(1), asks(101)}; lanes[0] != lanes[1] || lanes[0] == lanes[2] {
+		t.Errorf("the same life of a notary twice, and another, give the lanes %v", lanes)
+	}
+}
+
+// An earlier build reads no ticket, and no stamp or request with more than three digests.
+func TestBeforeTheSixthRulesAVoterSendsNoTicketAndOneCallAtATime(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, ms, 12*ms, 22*ms, 28*ms, withNotaries(8*ms), beforeSixthRules)
+	mostDigests := func() (most int) {
+		for _, m := range s.machines {
+			for _, w := range m.disk.writes {
+				if stamp, ok := w.record.(consensus.Stamp); ok {
+					most = max(most, len(stamp.Claim.From))
+				}
+			}
+		}
+		return most
+	}
+	granting := func() (n int) {
+		for _, host := range s.notaries {
+			n += count(host.tickets.Life != 0)
+		}
+		return n
+	}
+	if s.wantReceipts(time.Second, s.machines...); mostDigests() != 3 || granting() != 0 {
+		t.Errorf("a stamp lists %d digests, and %d notaries have had tickets", mostDigests(), granting())
+	}
+	for _, m := range s.machines {
+		m.core.UseSixthRules()
+		s.pass(200 * ms)
+		s.wantReceipts(time.Second, s.machines...)
+	}
+	if mostDigests() <= 3 || granting() != verify.Seats {
+		t.Errorf("after the switch a stamp lists %d digests, and %d notaries have had tickets", mostDigests(), granting())
+	}
+}
