@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// auditedAccounts is how many balances are read after the load, the most used first. A
-	// machine with one learner reads a fiftieth of that.
+	// auditedAccounts is how many balances are read after the load, the most used first.
+	// The machines with clients share them, and a machine with one learner reads a fiftieth of that.
 	auditedAccounts = 50_000
 	// auditedEntries is how many receipted entries each voter must show, attachments and all.
 	auditedEntries = 1000
@@ -49,13 +49,9 @@ func (w *Workload) Finish(ctx context.Context) *record.Record {
 }
 
 // awaitCurrent gives those of this machine's nodes that come to hold every receipted entry.
-// It takes at most half of the time that is left, so that what the others answered can still be judged.
 func (w *Workload) awaitCurrent(ctx context.Context) []*node {
-	if deadline, limited := ctx.Deadline(); limited {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
-		defer cancel()
-	}
+	limited, cancel := halfOfTheTime(ctx)
+	defer cancel()
 	nodes := w.beside
 	if w.rec.Driver {
 		nodes = slices.Concat(w.voters, w.beside)
@@ -63,8 +59,10 @@ func (w *Workload) awaitCurrent(ctx context.Context) []*node {
 	var waiting sync.WaitGroup
 	for _, n := range nodes {
 		waiting.Go(func() {
-			n.current = w.catchUp(ctx, n)
-			n.cutShort = !n.current && ctx.Err() != nil
+			n.current = w.catchUp(limited, n)
+			if n.cutShort = !n.current && limited.Err() != nil; n.cutShort {
+				w.askSize(ctx, n)
+			}
 		})
 	}
 	waiting.Wait()
@@ -86,14 +84,26 @@ func (w *Workload) catchUp(ctx context.Context, n *node) bool {
 		if err == nil {
 			return true
 		}
-		try, cancel = context.WithTimeout(ctx, w.lastTry())
-		w.ask(try, n, record.Read{Reason: record.Watch})
-		cancel()
+		w.askSize(ctx, n)
 		// A cluster that lost its log still creeps forward with entries of its own.
 		if gap := max(w.Highest(), before) - before; n.size.Load() <= before+gap/10 || ctx.Err() != nil {
 			return false
 		}
 	}
+}
+
+func (w *Workload) askSize(ctx context.Context, n *node) {
+	ctx, cancel := context.WithTimeout(ctx, w.lastTry())
+	defer cancel()
+	w.ask(ctx, n, record.Read{Reason: record.Watch})
+}
+
+// halfOfTheTime ends halfway to the deadline, if there is one. No step may use up the time to read the log, without which nothing is judged.
+func halfOfTheTime(ctx context.Context) (context.Context, context.CancelFunc) {
+	if deadline, limited := ctx.Deadline(); limited {
+		return context.WithTimeout(ctx, time.Until(deadline)/2)
+	}
+	return context.WithCancel(ctx)
 }
 
 // lastTry bounds a read from a node that has had its time to recover.
@@ -119,7 +129,9 @@ func (w *Workload) audit(ctx context.Context, current []*node) {
 	if len(current) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	limited, stop := halfOfTheTime(ctx)
+	defer stop()
+	ctx, cancel := context.WithTimeout(limited, patience)
 	defer cancel()
 	var readers errgroup.Group
 	readers.SetLimit(auditReaders)
@@ -134,8 +146,9 @@ func (w *Workload) audit(ctx context.Context, current []*node) {
 		audited /= 50
 	}
 	ask(current[0], record.AskBalance, w.issuing())
-	for rank := range min(accounts.n, audited) {
-		ask(current[rank%uint64(len(current))], record.AskBalance, accounts.account(rank+1))
+	machines := uint64(max(w.config.Share.Of, 1))
+	for rank := uint64(w.config.Share.Index); rank < min(accounts.n, audited); rank += machines {
+		ask(current[rank/machines%uint64(len(current))], record.AskBalance, accounts.account(rank+1))
 	}
 	random := stream(w.sc.Seed, forChecks, 0)
 	for _, n := range current {
@@ -147,6 +160,9 @@ func (w *Workload) audit(ctx context.Context, current []*node) {
 		}
 	}
 	_ = readers.Wait() // failures are in the record
+	if limited.Err() != nil {
+		w.doubt(false, record.Conservation, "there was no time to audit all balances and entries from %s", current[0].name)
+	}
 }
 
 // collect moves what the nodes answered into the record.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"tally/client"
@@ -23,14 +24,16 @@ const (
 )
 
 // ReadBack passes on the log in order, without attachments. A machine that sent commands reads all of it from the voters.
-// Any other reads only as far as its learners answered, and from them if they are current.
+// Any other reads only as far as its learners answered, from them if they are current, and else from other learners.
 // Each turns to the other nodes for what those cannot give.
 func (w *Workload) ReadBack(ctx context.Context, each func(record.Entry)) error {
 	own, ahead, wanted := w.beside, stretchesAheadBeside, w.sizeInRecord()
 	if w.rec.Driver {
 		own, ahead = w.voters, stretchesAhead
-	} else if wanted == 0 {
+	} else if wanted == 0 || len(own) == 0 {
 		return nil
+	} else if !slices.ContainsFunc(own, func(n *node) bool { return n.current }) {
+		own = slices.Concat(own, w.neighbours(ctx, wanted))
 	}
 	from := newLogSources(own, slices.Concat(w.voters, w.beside[:min(len(w.beside), 3)]))
 	end, err := w.findEnd(ctx, from.inTurn(0), wanted)
@@ -41,6 +44,26 @@ func (w *Workload) ReadBack(ctx context.Context, each func(record.Entry)) error 
 		end = min(end, wanted)
 	}
 	return readInOrder(ctx, end, ahead, from.read, each)
+}
+
+// neighbours gives a few other machines' learners, marked as current if they have so many entries.
+// Serving an entry takes 8 µs, so the voters could not serve some dozens of laggards' machines in time.
+func (w *Workload) neighbours(ctx context.Context, size uint64) (found []*node) {
+	const asked = 6
+	ctx, cancel := context.WithTimeout(ctx, w.lastTry())
+	defer cancel()
+	var asking sync.WaitGroup
+	all := w.config.Learners
+	own := slices.Index(all, w.beside[0].name)
+	others := slices.DeleteFunc(slices.Concat(all[own:], all[:own]), func(name string) bool { return slices.Contains(w.config.Beside, name) })
+	for _, name := range others[:min(len(others), asked)] {
+		if n, err := w.addNode(name); err == nil {
+			found = append(found, n)
+			asking.Go(func() { n.current = n.reach(ctx, client.Freshness{MinIndex: size}) == nil })
+		}
+	}
+	asking.Wait()
+	return found
 }
 
 // readStretch gives the entries from one index up to another, or those before a failure.
