@@ -25,7 +25,7 @@ The prototype of the last had been checked against Mathis's formula (4.68 MB/s a
 
 ## Across machines
 Nodes used to dial through the lab's proxy there too, which would have kept them on TCP. `--direct` leaves the proxy out, and a `hold` is
-made by nftables, on input only: a drop on output is not silent, but fails the sender's call. The table belongs to the `nft` process, so it goes however the lab ends.
+made by nftables, on input only: a drop on output is not silent, but fails the sender's call. The table belongs to the lab's netlink socket, so it goes however the lab ends.
 
 ## Bytes written
 `/proc/PID/io` overstated a voter's writes several times. The lab's build of the node now counts 4 KiB pages at its file system seam, a page once for each sync that it is dirty in.

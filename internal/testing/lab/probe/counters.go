@@ -39,11 +39,11 @@ func (c *Counters) fields() []*float64 {
 	}
 }
 
-// combine works out each field from the same field of both, to two decimals, which is all that the kernel gives.
+// combine works out each field from the same field of both, and rounds it so that a record stays small.
 func (c Counters) combine(other Counters, by func(own, other float64) float64) Counters {
 	theirs := other.fields()
 	for i, field := range c.fields() {
-		*field = math.Round(100*by(*field, *theirs[i])) / 100
+		*field = math.Round(1e4*by(*field, *theirs[i])) / 1e4
 	}
 	return c
 }
