@@ -163,14 +163,14 @@ func (a *attestations) attestedResults(size uint64) *attested {
 }
 
 // attestedRows returns the newest attestation whose spans reach back to a state hash, and the rows at its size.
-// While that one's rows are being hashed it returns the one before, if that is recent and of at least size entries.
+// It returns the one before if that is of at least size entries, and the newest is being hashed or is not yet worth it.
 func (a *attestations) attestedRows(p *Proved, size uint64) (*attested, state.Rows) {
 	for _, o := range a.matched() {
 		if len(o.Spans) == 0 || o.Size <= p.Size {
 			continue
 		}
-		if o.busy.Load() {
-			if last, rows := a.showRows(p, nil); last != nil && last.Size >= size && o.Time-last.Time <= attestationPatience.Milliseconds() {
+		if last, rows := a.showRows(p, nil); last != nil && (last.Size >= size || o.Size < size) {
+			if time.Now().Before(last.restUntil) || o.busy.Load() && o.Time-last.Time <= attestationPatience.Milliseconds() {
 				return last, rows
 			}
 		}

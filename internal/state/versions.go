@@ -11,7 +11,7 @@ import (
 )
 
 // keptVersions lets a voter answer a peer's statement of an eighth of a second ago without hashing the span from its start.
-const keptVersions = 8
+const keptVersions = 16
 
 // version is a span's trees at one size. It never changes.
 type version struct {

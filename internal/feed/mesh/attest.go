@@ -12,7 +12,9 @@ import (
 const (
 	// A voter tells the others its results after every block, since clients wait for that, but hashes its rows only every rowsEvery.
 	// A row that changes twice in that time is hashed once, and neighbours share the nodes above them.
-	rowsEvery = 32 * time.Millisecond
+	// So a voter for which that takes over a rowsShare of the time waits up to twice as long.
+	rowsEvery = 16 * time.Millisecond
+	rowsShare = 4
 	// attestedStripes is how many of a learner's parents send it attestations, so that two may fail.
 	attestedStripes = 3
 )
@@ -48,7 +50,8 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 				told, opened = statement, links
 				s.tellEndorsed(endorsed{rows, statement, by})
 			}
-			wait.Sleep(s.ctx, every-(s.now()-began))
+			took := s.now() - began
+			wait.Sleep(s.ctx, min(max(every, rowsShare*took), 2*every)-took)
 		}
 		retry.Reset(restTime)
 		select {
