@@ -112,7 +112,7 @@ func cpu(clock int32, work func()) time.Duration {
 // BenchmarkFollow is all that a node does with a second of the log once it has the bytes. It reports the CPU time
 // of an entry in all, and in each stage that runs on one goroutine. Run it with -benchtime 5x.
 func BenchmarkFollow(b *testing.B) {
-	for _, load := range []struct{ rate, perBlock int }{{40_000, 40}, {40_000, 640}, {400_000, 1000}} {
+	for _, load := range []struct{ rate, perBlock int }{{40_000, 40}, {40_000, 640}, {400_000, 2000}} {
 		b.Run(fmt.Sprintf("rate=%d/block=%d", load.rate, load.perBlock), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -134,7 +134,9 @@ func BenchmarkFollow(b *testing.B) {
 						testkit.Must(b, k.cfg.Store.Ready())
 						stage("hashing", func() { block.Runs[0] = hashing.At(logtest.Must(hashing.ParseRun(block.Runs[0].Bytes())), block.First) })
 						stage("signatures", func() { block = block.CheckedAhead(k.replica.Trust().History()) })
+						began := time.Now()
 						stage("applying", func() { logtest.Must(k.replica.Accept(block, nil)) })
+						spent["accepting-wall"] += time.Since(began)
 						stage("results", func() { k.replica.Endorse(false) })
 						if i%(len(blocks)/31) == 0 {
 							stage("rows", func() { k.replica.Endorse(true) })
