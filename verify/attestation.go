@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tally/internal/base/signature"
 	"tally/internal/base/wire"
 )
 
@@ -137,13 +138,35 @@ func (a Attestation) Agreed() []Span {
 
 // CheckEndorsement accepts one signature by a seat of the newest membership.
 func (h *History) CheckEndorsement(s Statement, e Endorsement) error {
+	return h.checkEndorsement(ed25519.Verify, s, e)
+}
+
+func (h *History) checkEndorsement(valid signatureCheck, s Statement, e Endorsement) error {
 	switch m := h.Membership(); {
 	case s.Epoch > m.Epoch:
 		return fmt.Errorf("%w: %d, and the newest known is %d", ErrUnknownEpoch, s.Epoch, m.Epoch)
 	case s.Epoch < m.Epoch:
 		return fmt.Errorf("%w: epoch %d has given way to epoch %d", ErrOldEpoch, s.Epoch, m.Epoch)
-	case e.Seat >= Seats || int(e.Spans) > len(s.Spans) || !ed25519.Verify(m.Seats[e.Seat].Key[:], s.Cut(int(e.Spans)).Text(h.Cluster()), e.Bytes[:]):
+	case e.Seat >= Seats || int(e.Spans) > len(s.Spans) || !valid(m.Seats[e.Seat].Key[:], s.Cut(int(e.Spans)).Text(h.Cluster()), e.Bytes[:]):
 		return fmt.Errorf("%w: seat %d has not attested the results at size %d", ErrSignature, int(e.Seat)+1, s.Size)
+	}
+	return nil
+}
+
+// CheckAttestation accepts what ProveAttested does. It is for a node, which checks so many that a table for each key pays.
+func (h *History) CheckAttestation(a Attestation) error {
+	return h.checkAttestation(signature.Verify, a)
+}
+
+func (h *History) checkAttestation(valid signatureCheck, a Attestation) error {
+	first, second := a.Endorsements[0], a.Endorsements[1]
+	if first.Seat == second.Seat || int(max(first.Spans, second.Spans)) != len(a.Spans) {
+		return fmt.Errorf("%w: the attestation at size %d is one seat's, or has a span that is nobody's", ErrSignature, a.Size)
+	}
+	for _, e := range a.Endorsements {
+		if err := h.checkEndorsement(valid, a.Statement, e); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -151,14 +174,8 @@ func (h *History) CheckEndorsement(s Statement, e Endorsement) error {
 // ProveAttested accepts an attestation by two seats of the newest membership, and returns what checks
 // the proofs of results and lines under it. For rows, see [ProvedState.Over].
 func (h *History) ProveAttested(a Attestation) (ProvedState, error) {
-	first, second := a.Endorsements[0], a.Endorsements[1]
-	if first.Seat == second.Seat || int(max(first.Spans, second.Spans)) != len(a.Spans) {
-		return ProvedState{}, fmt.Errorf("%w: the attestation at size %d is one seat's, or has a span that is nobody's", ErrSignature, a.Size)
-	}
-	for _, e := range a.Endorsements {
-		if err := h.CheckEndorsement(a.Statement, e); err != nil {
-			return ProvedState{}, err
-		}
+	if err := h.checkAttestation(ed25519.Verify, a); err != nil {
+		return ProvedState{}, err
 	}
 	return ProvedState{
 		state: State{Size: a.Size, Log: a.Log, Results: a.Results}, layout: Layout{Time: a.Time},

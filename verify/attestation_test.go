@@ -108,7 +108,10 @@ func TestThePublishedAttestationsAreWhatThisBuildWritesAndGetTheirVerdicts(t *te
 		case "attestation":
 			var raw []byte
 			testkit.Must(t, json.Unmarshal(p.Proof, &raw))
-			_, err = history.ProveAttested(logtest.Must(verify.ParseAttestation(raw)))
+			a := logtest.Must(verify.ParseAttestation(raw))
+			if _, err = history.ProveAttested(a); (history.CheckAttestation(a) == nil) != (err == nil) {
+				t.Errorf("a node and a client differ on %s", p.Name)
+			}
 		case "row":
 			row := logtest.Must(proofpb.ToRow(fromAPI(p.Proof, new(tallyv1.RowProof))))
 			if _, err := attested.CheckRow(row); err == nil {

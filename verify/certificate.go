@@ -59,7 +59,10 @@ func (c Certificate) check(cluster ClusterID, m Membership) error {
 	return c.checkBy(ed25519.Verify, cluster, m)
 }
 
-func (c Certificate) checkBy(valid func(key ed25519.PublicKey, message, sig []byte) bool, cluster ClusterID, m Membership) error {
+// signatureCheck is ed25519.Verify, or one that accepts just the same.
+type signatureCheck func(key ed25519.PublicKey, message, sig []byte) bool
+
+func (c Certificate) checkBy(valid signatureCheck, cluster ClusterID, m Membership) error {
 	switch {
 	case c.Cluster != cluster:
 		return fmt.Errorf("%w: the certificate is of cluster %v, not %v", ErrCluster, c.Cluster, cluster)

@@ -163,7 +163,7 @@ func (l *learner) takeAttestation(m attestation) error {
 	if !l.isNews(m.Attestation) {
 		return nil
 	}
-	switch _, err := l.history().ProveAttested(m.Attestation); {
+	switch err := l.history().CheckAttestation(m.Attestation); {
 	case errors.Is(err, verify.ErrOldEpoch), errors.Is(err, verify.ErrUnknownEpoch):
 	case err != nil:
 		return forged(err)
