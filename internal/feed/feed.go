@@ -17,11 +17,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"tally/internal/base/alarm"
-	"tally/internal/credentials/pki"
 	"tally/internal/feed/local"
 	"tally/internal/feed/pace"
 	"tally/internal/net/transport"
-	"tally/verify"
 )
 
 // Dialer opens a connection to another node, as transport.Transport.Dial does.
@@ -46,9 +44,7 @@ type Config struct {
 	AwaitsCarried func() bool
 	// Learners lists full learners that are likely to hold the log. It may be nil.
 	Learners func() []string
-	// Doubts reports whether a certificate from the peer at an address may be the work of retired keys. It may be nil.
-	Doubts func(c verify.Certificate, address string, peer pki.Identity) bool
-	// Vetter does that job for Follow. It may be nil.
+	// Vetter keeps Follow from what may be the work of retired keys. It may be nil.
 	Vetter Vetter
 	// Snapshot replaces the node's state with a later one from sources, when none of them holds
 	// the entries that it needs next. It may be nil.

@@ -18,15 +18,8 @@ func TestFullNodesPassOnAnEntryWhoseAttachmentIsLost(t *testing.T) {
 		context.AfterFunc(t.Context(), s.hangUp)
 		return s
 	}
-	fetching, polling := c.learner("fetching"), c.learner("polling")
+	fetching := c.learner("fetching")
 	if _, err := fetching.fetchFrom([]*source{offer(fetching)}, fetching.log.Accept); err != nil || fetching.log.Head().Size != size {
 		t.Errorf("a fetch ends at %d: %v", fetching.log.Head().Size, err)
-	}
-	s := offer(polling)
-	if err := s.ask(request{To: size}); err != nil {
-		t.Fatal(err)
-	}
-	if err := polling.takeAnswer(s); err != nil || polling.log.Head().Size != size {
-		t.Errorf("a poll ends at %d: %v", polling.log.Head().Size, err)
 	}
 }

@@ -53,7 +53,7 @@ func (n *Node) ownReport() report {
 // sendCensus passes up the learner's own report, and those that have come since the last time. The caller holds mu.
 func (l *learner) sendCensus(now time.Duration) {
 	list := census{l.ownReport()}
-	list[0].Late = uint8(l.policy.Status().Late.Len())
+	list[0].Late = uint8(l.policy.Status().Lateness())
 	list[0].Made = time.Now().UnixMilli()
 	list[0].Signature = l.cfg.Keys.SignReport(list[0].signed())
 	for _, r := range l.reports {
@@ -110,6 +110,7 @@ func (n *Node) takeCensus(now time.Duration, l *link, list census) {
 		n.reports[r.Name] = heardReport{r, now}
 		if n.sealer != nil {
 			n.sealer.keeper.Heard(time.Now(), r.Name)
+			n.sealer.keeper.Reported(time.Now(), r.Name, r.Lag, int(r.Late))
 		}
 	}
 }

@@ -42,6 +42,7 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagEndorsed:     readEndorsed,
 	tagAttend:       func(r *wire.Reader) message { return attend(r.Bool()) },
 	tagAttestation:  readAttestation,
+	tagDelay:        func(r *wire.Reader) message { return delay(readMillis(r)) },
 	tagSignedCensus: func(r *wire.Reader) message { return readCensus(r, true) },
 }
 

@@ -223,7 +223,10 @@ func TestARelaysClaimKeepsNoLearnerFromItsSnapshot(t *testing.T) {
 	}
 	n := c.start(Config{Name: "late", Skip: func(_ context.Context, sources []feed.Holder) {
 		if n := late.Load(); n != nil && !claims(sources) {
-			if heard, _ := n.learner.sources(); claims(heard) {
+			n.mu.Lock()
+			heard, _ := n.learner.holders()
+			n.mu.Unlock()
+			if claims(heard) {
 				c.check(n.Copy(snapshot))
 			}
 		}

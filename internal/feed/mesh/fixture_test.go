@@ -177,7 +177,7 @@ func (c *cluster) start(cfg Config) *testNode {
 	}
 	n, t := &testNode{Log: feedtest.NewLog(c.log.Genesis), cluster: c}, c.network.Transport(cfg.Name, role)
 	cfg.Address, cfg.Log, cfg.Dial = cmp.Or(cfg.Address, cfg.Name+".example:7400"), n, c.dialer(t)
-	cfg.Logger, cfg.Poll = slog.New(slog.DiscardHandler), func(context.Context) {}
+	cfg.Logger = slog.New(slog.DiscardHandler)
 	cfg.Alarms, cfg.Keys = alarm.NewBoard(cfg.Logger), nameKeys(cfg.Name)
 	if cfg.Skip == nil {
 		cfg.Skip = func(context.Context, []feed.Holder) {}
@@ -207,6 +207,8 @@ func (c *cluster) dialer(t *transport.Transport) feed.Dialer {
 }
 
 func (n *testNode) Roster() roster.Roster { return *n.cluster.roster.Load() }
+
+func (n *testNode) Rules() uint64 { return verify.SixthRules }
 
 func (n *testNode) Prove(old, size uint64) (verify.Hash, []verify.Hash, error) {
 	n.cluster.mu.Lock()

@@ -23,9 +23,6 @@ import (
 
 const (
 	helloTime = 10 * time.Second
-	// staleAfter is how far a link's queue may reach back. An older chunk gives way to the new one, and the child asks
-	// for it if it must. A queue that stands still with the sealer is kept, so a herd that was cut off loses nothing.
-	staleAfter = 2 * time.Second
 	// maxQueue messages are far more than a peer that reads ever leaves waiting.
 	maxQueue = 16384
 	// stuckTime is how long one write may take. It outlasts the outages that TCP itself survives well.
@@ -180,7 +177,7 @@ func (l *link) enqueue(q queued) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if q.at != 0 {
-		stale := func(old queued) bool { return old.at != 0 && q.at-old.at > staleAfter }
+		stale := func(old queued) bool { return old.at != 0 && q.at-old.at > route.StaleAfter }
 		if oldest := slices.IndexFunc(l.fast, func(old queued) bool { return old.at != 0 }); oldest >= 0 && stale(l.fast[oldest]) {
 			l.fast = slices.DeleteFunc(l.fast, stale)
 		}
@@ -227,6 +224,7 @@ func (l *link) write() {
 	n, epoch := l.node, l.Epoch
 	var told route.Holding
 	var attested *attestation
+	toldDelay := noDelay
 	for first := true; wait.For(l.ctx, l.wake); first = false {
 		batch := l.batch()
 		buffer := buffers.Get().(*[]byte)
@@ -236,6 +234,9 @@ func (l *link) write() {
 			out, epoch = appendHandovers(out, n.history(), epoch)
 			if held := n.holding(n.cfg.Log.Head()); first || held != told {
 				out, told = appendFrame(out, holding(held)), held
+			}
+			if d := n.delay.Load(); d != toldDelay {
+				out, toldDelay = appendFrame(out, delay(d)), d
 			}
 			if newest != attested && l.attestee.Load() {
 				out, attested = appendFrame(out, *newest), newest

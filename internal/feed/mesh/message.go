@@ -38,6 +38,7 @@ const (
 	tagAttend
 	tagAttestation
 	tagSignedCensus // This waits for rules 5.
+	tagDelay        // This waits for rules 6.
 	tags
 )
 
@@ -55,6 +56,7 @@ type (
 	}
 	handover  verify.Handover
 	holding   route.Holding
+	delay     time.Duration // a learner's route.Learner.Delay, for its children
 	subscribe route.Subscription
 	// chunk is pushed to a subscriber, or else answers a want.
 	chunk struct {
@@ -153,6 +155,11 @@ func (m holding) encode(w *wire.Writer) {
 	w.U64(m.Oldest)
 	w.U64(m.Size)
 	w.I64(m.Time)
+}
+
+func (m delay) encode(w *wire.Writer) {
+	w.U8(tagDelay)
+	writeMillis(w, time.Duration(m))
 }
 
 func (m subscribe) encode(w *wire.Writer) {

@@ -33,6 +33,8 @@ type Log interface {
 	Attester
 	// Roster is the one at the log's end. It is called for every block.
 	Roster() roster.Roster
+	// Rules are those in force at the log's end. It must not block.
+	Rules() uint64
 	// Prove gives the log's root at an old size, and the consistency proof from there to a later one.
 	Prove(old, size uint64) (verify.Hash, []verify.Hash, error)
 	// Confront compares another node's certificate with the log, and halts the log if the two cannot be of one history.
@@ -54,8 +56,6 @@ type Config struct {
 
 	// Skip takes a snapshot, if that is the way past what the sources hold.
 	Skip func(ctx context.Context, sources []feed.Holder)
-	// Poll copies the log from nodes that do not speak this protocol, until ctx ends or none answers.
-	Poll func(ctx context.Context)
 
 	Alarms *alarm.Board
 	Logger *slog.Logger
@@ -92,6 +92,7 @@ type Node struct {
 	budget  *pace.Budget  // for ranges; nil on a learner
 	watched chan struct{} // a peer has begun to watch
 	nonces  nonces
+	delay   atomic.Int64 // what a learner tells its callers, or noDelay
 
 	attestation atomic.Pointer[attestation] // the newest; it changes under mu
 	attesting   chan struct{}               // a child has begun to ask for those, or this voter to seal
@@ -131,6 +132,7 @@ func New(cfg Config) *Node {
 		attestees: map[*link]struct{}{}, attesting: make(chan struct{}, 1),
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.delay.Store(noDelay)
 	n.heard.Store(cfg.Log.Head().Trust.History())
 	if cfg.Voter != nil {
 		n.sealer, n.serving, n.budget = newSealer(n), pace.NewSlots(voterRanges, route.PerPeer), pace.NewGentleBudget(rangeFloor, route.MostRate)

@@ -135,6 +135,13 @@ func (n *Node) admit() {
 			}
 		}
 	}
+	if n.learner != nil {
+		var served stripe.Set
+		for _, l := range callers {
+			served |= l.admitted
+		}
+		n.learner.policy.Serves(served)
+	}
 	// Relays come first. And each stripe has another order, or a child's twenty chunks would all reach it at once.
 	for f, layout := range n.layouts {
 		for s, links := range n.subscribers[f] {

@@ -47,6 +47,16 @@ func TestSourcesShareTheLogsGrowth(t *testing.T) {
 	}
 }
 
+func TestASenderThatHasWaitedKeepsTheLogsGrowth(t *testing.T) {
+	credit, charged := Credit{Kept: 5000, at: time.Now().Add(-time.Second)}, uint64(0)
+	for range 8 {
+		charged += credit.Charge(1000, 40_000, 1)
+	}
+	if charged != 2000 {
+		t.Errorf("%d entries of 8,000 were charged, want all but the first block and the 5,000 that are kept", charged)
+	}
+}
+
 func TestAGentleBudgetLeavesRoomOnTheUplink(t *testing.T) {
 	for logRate, want := range map[uint64]int{0: mostForAnyone / 1e6, 1: 63, 20: 44, 100: 75} {
 		b, size := NewGentleBudget(1e6, 64e6), uint64(1)

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -40,7 +41,9 @@ type dossier struct {
 	asked      Member    // its address and kind, by its own authenticated word
 	askedAt    time.Time
 	removedAt  time.Time // when its row was last taken out
-	demoted    Member    // its last row as a leaf for complaints
+	strain     strain
+	moved      bool   // it has new children as a relay, and has not been called since
+	demoted    Member // its last row as a leaf for complaints
 	probe      probe
 	complaints map[string]complaint // by accuser
 	accused    map[string]time.Time
@@ -83,6 +86,9 @@ func (k *Keeper) Heard(now time.Time, name string) {
 // trail it, so such a demotion ends with the silence. That holds once in a penalty's time, or a slow relay could always plead it.
 func (d *dossier) penalised(now time.Time, demoted Member) bool {
 	since := time.UnixMilli(demoted.Since)
+	if demoted.Standing == Slow && d.strain.explains(since) {
+		return d.strain.lasts(now, since)
+	}
 	stopped := demoted.Standing == Slow && !since.Before(d.leftAt) && since.Before(d.backAt.Add(Silence))
 	return now.Sub(since) <= penalty && (!stopped || since.Sub(d.excusedAt) <= penalty)
 }
@@ -105,7 +111,12 @@ func (k *Keeper) Follow(now time.Time, r Roster) {
 		listed[m.Name] = true
 		switch d := k.of(m.Name); {
 		case m.Standing == Slow || m.Standing == Liar:
+			if d.demoted.Since != m.Since {
+				d.strain.noteDemotion(now, m)
+			}
 			d.demoted = m
+		case d.demoted != Member{} && m.Standing != Away && d.strain.explains(time.UnixMilli(d.demoted.Since)):
+			d.demoted = Member{}
 		case d.demoted != Member{} && m.Standing != Away && m.Since-d.demoted.Since <= penalty.Milliseconds():
 			d.demoted, d.excusedAt = Member{}, now
 		}
@@ -171,13 +182,16 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 			p.demoted++
 		}
 		p.present++
+		if k.of(m.Name).strain.behind {
+			p.behind++
+		}
 		if p.silent(m) {
 			absent++
 		}
 	}
 	// If most learners vanish together, the fault is more likely here, or about to pass. Moving them all twice would only add to it.
 	p.outage = 2*absent > p.present && absent > accusers
-	for _, m := range r.Members {
+	for _, m := range k.worstFirst(r.Members) {
 		p.review(m)
 	}
 	for _, name := range slices.Sorted(maps.Keys(k.learners)) {
@@ -187,6 +201,7 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 			delete(k.learners, name)
 		}
 	}
+	p.pack(r)
 	return p.Plan
 }
 
@@ -202,7 +217,35 @@ type planner struct {
 	taken   map[forestPlace]bool
 	present int
 	demoted int
+	behind  int // If most are, the fault is the whole forest's.
 	outage  bool
+}
+
+// pack has each leaf that stands before a relay change places with the last relay. The layout would fill such gaps itself,
+// but every new one would then move all the relays that fill the others.
+func (p *planner) pack(r Roster) {
+	rows := slices.Concat(p.Set, r.Members)
+	slices.SortStableFunc(rows, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	rows = slices.CompactFunc(rows, func(a, b Member) bool { return a.Name == b.Name })
+	slices.SortStableFunc(rows, func(a, b Member) int { return cmp.Compare(a.Place, b.Place) })
+	for _, thin := range []bool{false, true} {
+		row := slices.DeleteFunc(slices.Clone(rows), func(m Member) bool {
+			passing := m.Standing == Away || m.Standing == Unreachable && p.now.Sub(time.UnixMilli(m.Since)) < 4*Silence
+			return m.Thin != thin || passing // Such a learner may soon want its place again.
+		})
+		for len(row) > 1 && len(p.Set) < mostChanges-1 {
+			switch first, last := row[0], row[len(row)-1]; {
+			case first.Standing == Relay:
+				row = row[1:]
+			case last.Standing != Relay:
+				row = row[:len(row)-1]
+			default:
+				first.Place, last.Place = last.Place, first.Place
+				p.Set = append(slices.DeleteFunc(p.Set, func(m Member) bool { return m.Name == first.Name || m.Name == last.Name }), first, last)
+				row, p.of(last.Name).moved = row[1:len(row)-1], true
+			}
+		}
+	}
 }
 
 func (p *planner) silent(m Member) bool { return p.now.Sub(p.of(m.Name).heardAt) > Silence }
@@ -225,6 +268,11 @@ func (p *planner) review(m Member) {
 	case p.silent(m): // A relay may have dropped its reports, so it is asked itself.
 		if reachable, known := p.reachable(m, Silence); known && !reachable {
 			p.set(m, Away)
+		}
+	case m.Standing == Relay && d.moved && p.verdict(m, d) == Relay: // Its old children may have been about to complain.
+		reachable, known := p.reachable(m, Silence)
+		if d.moved = !known; known && !reachable {
+			p.set(m, Unreachable)
 		}
 	case m.Standing == Relay:
 		p.judge(m, p.verdict(m, d))
@@ -295,6 +343,8 @@ func (p *planner) verdict(m Member, d *dossier) Standing {
 		}
 	}
 	switch {
+	case complaints < max(1, min(accusers, p.present/2)) && d.strain.overwhelmed(p.now) && 2*p.behind <= p.present:
+		return Slow
 	case complaints < max(1, min(accusers, p.present/2)):
 		return Relay
 	case 2*lied > complaints:

@@ -39,7 +39,7 @@ type Member struct {
 	Name     string
 	Address  string
 	Thin     bool   // thin learners form a forest of their own
-	Place    uint32 // in its forest; it stays with the name
+	Place    uint32 // in its forest; the relays have the first ones
 	Standing Standing
 	Since    int64 // when it got that standing, in Unix milliseconds
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tally/internal/feed/stripe"
 )
 
 func TestASlowRelayCannotEndItsPenaltyByGoingAway(t *testing.T) {
@@ -47,5 +49,72 @@ func TestASilenceExcusesOnlyTheFirstOfTwoDemotions(t *testing.T) {
 		if o.follow(time.Minute); len(o.with(Relay)) != relays {
 			t.Errorf("%d relays, want %d", len(o.with(Relay)), relays)
 		}
+	}
+}
+
+// report has a learner say its lag, and whether it is behind, in each of some seconds.
+func (o *office) report(name string, behind bool, lags ...time.Duration) {
+	late := 0
+	if behind {
+		late = stripe.Count
+	}
+	for _, lag := range lags {
+		o.Reported(o.now, name, lag, late)
+		o.follow(time.Second)
+	}
+}
+
+func TestARelayThatLosesGroundIsRelievedUntilItHasKeptUp(t *testing.T) {
+	o := newOffice(30)
+	name := o.Members[3].Name
+	o.report(name, true, 9*time.Second, 8*time.Second, 7*time.Second)
+	if len(o.with(Slow)) != 0 {
+		t.Fatal("a relay that is catching up was relieved at once")
+	}
+	for _, relief := range []time.Duration{leastRelief, 2 * leastRelief} {
+		o.report(name, true, 7100*time.Millisecond, 7200*time.Millisecond)
+		o.report(name, false, 0)
+		if o.follow(relief - Silence); !slices.Equal(o.with(Slow), []string{name}) {
+			t.Fatalf("%v are slow, want only %s", o.with(Slow), name)
+		}
+		if o.follow(2 * Silence); len(o.with(Relay)) != 30 {
+			t.Fatalf("it has kept up for %v, and is no relay", relief)
+		}
+	}
+}
+
+func TestNoRelayIsRelievedWhileMostAreBehind(t *testing.T) {
+	o := newOffice(30)
+	for _, m := range o.Members[:20] {
+		o.Reported(o.now, m.Name, 500*time.Millisecond, stripe.Count)
+	}
+	if o.follow(2 * time.Second); len(o.with(Slow)) != 0 {
+		t.Errorf("%v are slow", o.with(Slow))
+	}
+}
+
+func TestRelievingARelayMovesOnlyOneOther(t *testing.T) {
+	o := newOffice(200)
+	homes := func() map[string]int {
+		layout, homes := NewLayout(o.Roster, false), map[string]int{}
+		for _, name := range o.with(Relay) {
+			homes[name] = layout.Position(name).Home
+		}
+		return homes
+	}
+	for _, m := range slices.Backward(slices.Clone(o.Members[:25])) {
+		before, moved := homes(), 0
+		o.report(m.Name, true, 500*time.Millisecond)
+		for name, home := range homes() {
+			if home != before[name] {
+				moved++
+			}
+		}
+		if moved > 1 {
+			t.Fatalf("relieving %s gave %d relays another stripe", m.Name, moved)
+		}
+	}
+	if len(o.with(Slow)) != 25 {
+		t.Errorf("%d are slow, want 25", len(o.with(Slow)))
 	}
 }

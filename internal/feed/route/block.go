@@ -18,6 +18,9 @@ const (
 	backlogSlack = 4
 	// Keep is how long a block stays in memory for other learners to ask for. After it they fetch ranges.
 	Keep = 600 * time.Millisecond
+	// StaleAfter is how far a link's queue may reach back. An older chunk gives way to the new one, and the child asks
+	// for it if it must. A queue that stands still with the sealer is kept, so a herd that was cut off loses nothing.
+	StaleAfter = 2 * time.Second
 	// Part of a block is kept through an outage this long, since the rest is waiting in the parents' queues.
 	outage = 30 * time.Second
 )
@@ -63,8 +66,10 @@ func (l *Learner) Saw(now time.Duration, b *Block) {
 	l.blocks = slices.Insert(l.blocks, at, b)
 	// A block that a range has only just outrun counts too. Otherwise ranges from a voter would go on outrunning them all.
 	if !l.held.covers(b.End, b.Time) || l.held.Time-b.Time < leastGrace.Milliseconds() && (l.latest == nil || b.Time > l.latest.Time) {
+		if l.latest == nil || b.Time >= l.latest.Time {
+			l.window.log.add(b.Bytes, b.Time)
+		}
 		l.latest = b
-		l.window.log.add(b.Bytes, b.Time)
 	}
 	l.noteDensity(now, b)
 	l.window.learn(b.End-b.First, b.Bytes)
@@ -91,6 +96,9 @@ func (l *Learner) Got(now time.Duration, address string, b *Block, chunk int, pu
 		l.wakeAt(l.overdue(b))
 		return
 	}
+	if b != l.latest && now-b.firstAt > leanBehind/2 {
+		l.filledAt = now
+	}
 	if b.wants == 0 && !b.Backlog && b.Data > 1 {
 		l.spread += (min(now-b.firstAt, l.spread+leastGrace) - l.spread) / 16
 	}
@@ -106,6 +114,9 @@ func (l *Learner) credit(now time.Duration, p *peer, b *Block, chunk int) {
 		return
 	}
 	s := b.Stripe(chunk)
+	if l.appetite.muted && !l.keptStripes().Has(s) {
+		l.appetite.drainedAt = now
+	}
 	if c := &l.stripes[s]; c.parent.is(p) {
 		b.fromParent |= 1 << chunk
 		c.parent.hear(now, b)

@@ -12,6 +12,10 @@ const (
 	// The sealer runs ahead by what the heads have lately applied in flightTime. That is several times the way
 	// through the forest, so it holds back no live block, and it bounds the queues that a backlog builds.
 	flightTime = 300 * time.Millisecond
+	// Where the way takes longer than that, as on weak hosts, the window would shrink for ever, and the forest fall behind
+	// with time to spare. So a backlog's is never less than floorTime of the log, up to mostFloor.
+	floorTime = 450 * time.Millisecond
+	mostFloor = 24 << 20
 	// MostRate, in bytes a second, is as far as a voter lets a busy log and its backlog go together. It fits a link of 1 Gbit/s.
 	MostRate = 96e6
 	// mostLive bounds the live blocks that go beyond that window. It is flightTime of a log at 55 MB/s.
@@ -56,6 +60,7 @@ type Flow struct {
 	// Cursor is the next entry to seal.
 	Cursor uint64
 
+	log       meter
 	flight    []flight
 	bytes     int
 	quickest  time.Duration // from sealing to the heads' report
@@ -80,12 +85,21 @@ type flight struct {
 	at    time.Duration
 }
 
-// Sent reports a block that ends at an index.
-func (f *Flow) Sent(now time.Duration, end uint64, bytes int) {
-	if end > f.Cursor {
-		f.flight, f.bytes = append(f.flight, flight{end, bytes, now}), f.bytes+bytes
+// Sent reports a block that takes the log to some end.
+func (f *Flow) Sent(now time.Duration, end Holding, bytes int) {
+	if end.Size > f.Cursor {
+		f.flight, f.bytes = append(f.flight, flight{end.Size, bytes, now}), f.bytes+bytes
 	}
-	f.Cursor = end
+	f.Cursor = end.Size
+	f.log.add(bytes, end.Time)
+}
+
+func (f *Flow) window() int {
+	floor := 0
+	if f.backlog {
+		floor = min(mostFloor, int(f.log.rate()*floorTime.Seconds()))
+	}
+	return leastFlight + max(f.lately, f.period, floor)
 }
 
 // Backlog reports whether the next block is backlog, given how far the log has gone on since its end.
@@ -132,7 +146,7 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	}
 	// When the log gets busy, the heads have applied little of late. Live blocks go all the same, until they are overdue.
 	live := !f.backlog && f.bytes < mostLive && len(f.flight) > 0 && now-f.flight[0].at < f.quickest+flightTime
-	return live || f.bytes < leastFlight+max(f.lately, f.period)
+	return live || f.bytes < f.window()
 }
 
 // lost goes by the time of the latest report, since heads that have fallen silent may yet get everything.
@@ -147,7 +161,7 @@ func (f *Flow) lost(now time.Duration) bool {
 // Spacing is the least time from a block of backlog to the next. The heads' reports open the window in steps, and
 // blocks that followed each other at once would overflow short queues all the way down.
 func (f *Flow) Spacing(bytes int) time.Duration {
-	return f.usual * time.Duration(bytes) / time.Duration(leastFlight+max(f.lately, f.period)) * 2 / 3
+	return f.usual * time.Duration(bytes) / time.Duration(f.window()) * 2 / 3
 }
 
 // BlockBytes is the most that the next block should hold.

@@ -13,7 +13,7 @@ func TestWhatWasQueuedOnReplacedLinksIsSentAgain(t *testing.T) {
 		cursor   uint64
 	}{"old links": {1, 2000}, "new links": {outage, 1000}} {
 		f := Flow{Cursor: 1000}
-		f.Sent(time.Second, 2000, 1000)
+		f.Sent(time.Second, Holding{Size: 2000}, 1000)
 		f.Open(outage-ms, Herd{}, own)
 		herd := Herd{Heads: 20, Applied: 1000, ReportedAt: outage, LinkedAt: c.linkedAt}
 		if open := f.Open(outage, herd, own); open != (c.cursor == 2000) {

@@ -16,7 +16,11 @@ type node struct {
 	link     float64
 	up, down time.Duration // when each direction of the link is free
 	sent     int
-	spent    time.Duration // until when a voter's budget is used up
+	received int   // counted only on a host
+	host     *host // nil if work takes no time
+	applying bool
+	layouts  []loggedLayout // that its log has yet to reach; only on a host
+	spent    time.Duration  // until when a voter's budget is used up
 
 	silent  bool // it sends and hears nothing
 	hidden  bool // nobody can call it
@@ -32,12 +36,18 @@ type node struct {
 	timerAt time.Duration
 }
 
+type loggedLayout struct {
+	*roster.Layout
+	index uint64
+}
+
 type connection struct {
 	caller, server    *node
 	open              bool
 	subscription      Subscription
 	applied           uint64
 	heardAt, openedAt time.Duration
+	pipe
 }
 
 // copyOf is one node's copy of a sealed block.
@@ -89,6 +99,9 @@ func (n *node) resume() {
 	if len(waiting) == 400 {
 		n.reset()
 	}
+	for _, c := range slices.Concat(n.callers, n.ownCalls()) {
+		c.write()
+	}
 	n.step(func() {})
 }
 
@@ -113,6 +126,17 @@ func (n *node) ownCalls() (calls []*connection) {
 func (c *connection) close() {
 	c.open = false
 	c.server.callers = slices.DeleteFunc(c.server.callers, func(other *connection) bool { return other == c })
+	c.server.noteCallers()
+}
+
+func (n *node) noteCallers() {
+	var served stripe.Set
+	for _, c := range n.callers {
+		served |= c.subscription.Stripes
+	}
+	if n.policy != nil {
+		n.policy.Serves(served)
+	}
 }
 
 func (n *node) start() {
@@ -135,7 +159,7 @@ func (n *node) step(report func()) {
 		n.timerAt = due
 		n.after(due-n.now, func() {
 			if n.timerAt == due {
-				n.step(func() {})
+				n.work(0, func() { n.step(func() {}) })
 			}
 		})
 	}
@@ -149,27 +173,44 @@ func (n *node) acknowledge() {
 }
 
 func (n *node) apply() {
-	for grew := true; grew; {
-		next := n.held
-		for _, b := range n.policy.blocks {
-			if b.Whole() && b.First <= next.Size && b.End > next.Size {
-				next = Holding{Size: b.End, Time: b.Time}
+	if n.host != nil {
+		n.applySlowly()
+		return
+	}
+	for next := n.following(n.held); next != n.held; next = n.following(n.held) {
+		n.advance(next)
+	}
+}
+
+// following is where the blocks and ranges at hand take a log next. A host takes them one at a time.
+func (n *node) following(held Holding) Holding {
+	next := held
+	for _, b := range n.policy.blocks {
+		if b.Whole() && b.First <= next.Size && b.End > next.Size {
+			if next = (Holding{Size: b.End, Time: b.Time}); n.host != nil {
+				return next
 			}
-		}
-		for _, r := range n.policy.ranges {
-			if r.done && r.first <= next.Size && r.end > next.Size {
-				next = Holding{Size: r.end, Time: r.time}
-			}
-		}
-		grew = next != n.held
-		if grew {
-			n.count(next)
-			n.held = next
-			n.policy.Applied(n.now, next)
-			n.tellWatchers()
-			n.acknowledge()
 		}
 	}
+	for _, r := range n.policy.ranges {
+		if r.done && r.first <= next.Size && r.end > next.Size {
+			if next = (Holding{Size: r.end, Time: r.time}); n.host != nil {
+				return next
+			}
+		}
+	}
+	return next
+}
+
+func (n *node) advance(next Holding) {
+	n.count(next)
+	n.held = next
+	n.policy.Applied(n.now, next)
+	for ; len(n.layouts) > 0 && n.layouts[0].index <= next.Size; n.layouts = n.layouts[1:] {
+		n.policy.Place(n.now, n.layouts[0].Position(n.name))
+	}
+	n.tellWatchers()
+	n.acknowledge()
 }
 
 // count notes the staleness of each 16 ms of the log up to a head that the node is about to have.
@@ -189,19 +230,29 @@ func (n *node) tellWatchers() {
 
 // answer sends something to the caller, with what the server holds.
 func (c *connection) answer(bytes int, deliver func()) {
-	held, to := c.server.held, c.caller
-	c.server.send(to, bytes, func() {
+	c.carry(letter{bytes: bytes, deliver: deliver}, false)
+}
+
+func (c *connection) carry(l letter, slow bool) {
+	if c.caller.host != nil {
+		c.post(l, slow)
+		return
+	}
+	deliver := c.withNews(l.deliver)
+	c.server.send(c.caller, l.bytes, func() {
 		if c.open {
-			to.step(func() { to.policy.Holds(to.now, c.server.name, held); deliver() })
+			c.caller.step(deliver)
 		}
 	})
 }
 
 func (c *connection) ask(do func()) {
 	c.caller.send(c.server, 30, func() {
-		if c.open {
-			do()
-		}
+		c.server.work(c.server.costs.message, func() {
+			if c.open {
+				do()
+			}
+		})
 	})
 }
 
@@ -218,7 +269,7 @@ func (n *node) pass(b *copyOf, chunks stripe.Set) {
 
 func (c *connection) sendChunk(sealed *Block, i int, pushed bool) {
 	n := c.caller
-	c.answer(sealed.Bytes/int(sealed.Data)+250, func() {
+	c.carry(letter{bytes: sealed.Bytes/int(sealed.Data) + 250, chunkAt: n.now, deliver: func() {
 		b := n.blocks[sealed]
 		if b == nil && n.held.Time-sealed.Time > 600 {
 			return
@@ -234,7 +285,7 @@ func (c *connection) sendChunk(sealed *Block, i int, pushed bool) {
 			b.whole = true
 			n.pass(b, sealed.Chunks())
 		}
-	})
+	}}, false)
 }
 
 func (n *node) dial(address string, pause time.Duration) {
@@ -248,6 +299,7 @@ func (n *node) dial(address string, pause time.Duration) {
 		default:
 			c.openedAt = n.now
 			c.open, c.subscription, c.server.callers = true, n.policy.peer(address).subscribed, append(c.server.callers, c)
+			c.server.noteCallers()
 			n.step(func() { n.policy.Up(n.now, address) })
 			c.answer(30, func() {})
 			n.acknowledge()
@@ -259,7 +311,7 @@ func (n *node) Subscribe(address string, s Subscription) {
 	if c := n.calls[address]; c == nil {
 		n.dial(address, 0)
 	} else if c.open {
-		c.ask(func() { c.subscription = s; c.answer(30, func() {}) })
+		c.ask(func() { c.subscription = s; c.server.noteCallers(); c.answer(30, func() {}) })
 	}
 }
 
@@ -294,7 +346,7 @@ func (n *node) Fetch(address string, r *Range) {
 		} else if c.server.policy == nil { // A voter's budget for ranges is 16 MB/s.
 			c.server.spent = max(c.server.spent, n.now) + 62*c.server.takes(bytes)
 		}
-		c.answer(bytes, func() {
+		c.carry(letter{bytes: bytes, deliver: func() {
 			if !slices.Contains(n.fetched, r) {
 				return
 			}
@@ -303,7 +355,7 @@ func (n *node) Fetch(address string, r *Range) {
 			} else {
 				n.policy.Fetched(n.now, r, first, end.Size, end.Time, bytes)
 			}
-		})
+		}}, !busy)
 	})
 }
 

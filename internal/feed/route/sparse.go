@@ -61,12 +61,7 @@ func (l *Learner) setSparse(now time.Duration) {
 	}
 	was := l.neededStripes()
 	l.appetite.sparse, l.dirty = sparse, true
-	for s := range (was ^ l.neededStripes()).Each {
-		if l.stripes != nil {
-			c := &l.stripes[s]
-			*c = course{Source: c.Source, parent: record{source: c.Parent, since: now}}
-		}
-	}
+	l.restartCourses(now, was^l.neededStripes())
 }
 
 // neededStripes are those that bring the learner and its children every block.

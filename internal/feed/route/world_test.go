@@ -20,6 +20,7 @@ type world struct {
 
 	rate, link float64 // bytes a second: of the log, and of each learner's link
 	logged     float64
+	costs      costs
 	nodes      map[string]*node
 	voters     []*node
 	learners   []*node
@@ -137,7 +138,7 @@ func (w *world) seal() {
 		w.next = w.now + max(w.flow.Spacing(b.Bytes), time.Duration(float64(b.Bytes)/MostRate*float64(time.Second)))
 	}
 	if !woke {
-		w.flow.Sent(w.now, b.End, b.Bytes)
+		w.flow.Sent(w.now, end, b.Bytes)
 	}
 	sealer.blocks[b] = &copyOf{sealed: b, whole: true}
 	sealer.pass(sealer.blocks[b], b.Chunks())
@@ -149,6 +150,8 @@ func (w *world) keep() {
 			continue
 		}
 		w.keeper.Heard(w.clock(), n.name)
+		lag, late := time.Duration(w.head().Time-n.held.Time)*ms, n.policy.Status().Lateness()
+		w.after(500*ms, func() { w.keeper.Reported(w.clock(), n.name, lag, late) }) // It waits for a relay's own.
 		if !n.policy.position.Listed {
 			w.keeper.Asked(w.clock(), roster.Member{Name: n.name, Address: n.name})
 		}
@@ -172,9 +175,14 @@ func (w *world) amend(plan roster.Plan) {
 		}
 	}
 	w.roster = roster.Roster{Version: w.roster.Version + 1, Members: members}
+	w.keeper.Follow(w.clock(), w.roster)
 	w.layout = roster.NewLayout(w.roster, false)
 	for _, n := range w.learners {
-		w.after(time.Duration(w.random.IntN(30))*ms, n.place)
+		if n.host != nil {
+			n.layouts = append(n.layouts, loggedLayout{w.layout, w.head().Size})
+		} else {
+			w.after(time.Duration(w.random.IntN(30))*ms, n.place)
+		}
 	}
 }
 
@@ -204,9 +212,13 @@ func (w *world) some(count int) (nodes []*node) {
 
 // measure runs, and gives the sound learners' staleness at the 99th percentile, from each block's oldest entry.
 func (w *world) measure(d time.Duration) time.Duration {
+	return w.measureDuring(func() { w.run(d) })
+}
+
+func (w *world) measureDuring(run func()) time.Duration {
 	clear(w.stale)
 	w.watched = true
-	w.run(d)
+	run()
 	for _, n := range w.learners { // What is still missing counts too.
 		n.count(w.head())
 	}

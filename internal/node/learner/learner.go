@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tally/internal/base/alarm"
-	"tally/internal/credentials/pki"
 	"tally/internal/feed"
 	"tally/internal/feed/mesh"
 	"tally/internal/feed/roster"
@@ -70,9 +69,6 @@ func New(cfg Config) *Learner {
 		Log: log, Dial: cfg.Transport.Dial, Name: name, Address: cfg.Address, Seeds: cfg.Seeds, Thin: cfg.Thin, Alarms: cfg.Alarms, Logger: cfg.Logger,
 	}
 	ranges.SkipBeyond, ranges.MaySkip = skipBeyond, cfg.Replica.Store().HasArchive
-	ranges.Doubts = func(c verify.Certificate, address string, peer pki.Identity) bool {
-		return l.mesh.Doubts(c, address, peer)
-	}
 	if v := cfg.Voter; v != nil {
 		cfg.Replica.SignWith(v.Attest)
 		ranges.Voter, ranges.Latency, ranges.Hints, ranges.Snapshot = true, v.Latency, l.otherVoters, l.replaceVotersLog
@@ -85,7 +81,6 @@ func New(cfg Config) *Learner {
 		}
 	}
 	stripes.Skip = func(ctx context.Context, sources []feed.Holder) { l.Skip(ctx, sources) }
-	stripes.Poll = func(ctx context.Context) { l.Poll(ctx) }
 	l.mesh = mesh.New(stripes)
 	l.inquiry = mesh.NewInquiry(l.mesh)
 	ranges.Vetter = l.inquiry

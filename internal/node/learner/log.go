@@ -35,6 +35,8 @@ func (r *replicaLog) Head() local.Head {
 	return local.Head{Size: v.Size, Certificate: v.Certificate, Order: v.Order, Trust: v.Trust, Next: v.Next}
 }
 
+func (r *replicaLog) Rules() uint64 { return r.replica.Facts().Rules() }
+
 func (r *replicaLog) Oldest() uint64 { return r.replica.Store().First() }
 
 func (r *replicaLog) Read(from uint64, maxBytes int) (local.Span, error) {
