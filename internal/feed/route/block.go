@@ -144,7 +144,31 @@ func (b *Block) slack() time.Duration {
 // overdue is when it is no longer worth waiting for the rest of a block, or for whatever lies before it.
 // A block that was held up on its way comes in a crowd, which takes a while to pass the relays.
 func (l *Learner) overdue(b *Block) time.Duration {
-	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+max(l.tardy.common*5/4, min(mostQueue, b.delayed/3)))
+	return max(l.hedged(b), b.firstAt+l.tardy.common*5/4)
+}
+
+// hedged is overdue for what no queue holds.
+func (l *Learner) hedged(b *Block) time.Duration {
+	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+min(mostQueue, b.delayed/3))
+}
+
+// repairAt is overdue, but sooner once the stripes have gone past a block. They keep their order, so congestion
+// then explains nothing: the rest was lost, as when a parent changes. A whole block that was on all stripes shows that of those before it.
+func (l *Learner) repairAt(b *Block) time.Duration {
+	passed := b.Total > stripe.Count/2 && !b.Sparse()
+	if !b.Whole() && l.stripes != nil {
+		hopes := b.got
+		for i := range (b.expected &^ b.got).Each {
+			if c := &l.stripes[b.Stripe(i)]; c.parent.reached <= b.firstAt || c.detour != nil && c.detour.reached <= b.firstAt {
+				hopes |= 1 << i
+			}
+		}
+		passed = hopes.Len() < int(b.Data)
+	}
+	if passed {
+		return l.hedged(b)
+	}
+	return l.overdue(b)
 }
 
 // age judges the sources of the blocks that have had their time, and forgets those that are of no more use.
