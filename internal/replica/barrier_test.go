@@ -68,20 +68,30 @@ func TestACutOffLearnerBacksOffAndAVoterDoesNot(t *testing.T) {
 	}
 }
 
-func TestAReadWaitsOnlyOnALearnerThatIsCurrent(t *testing.T) {
+func TestAReadWaitsOnlyOnALearnerThatWillSoonBeCurrent(t *testing.T) {
 	const most = 5 * time.Second
 	for name, c := range map[string]struct {
 		lag, clockAhead time.Duration
+		gain            time.Duration // on the log, for each unit of time
+		started         bool
 		want            error
 	}{
-		"current":            {want: context.DeadlineExceeded},
-		"behind":             {lag: 2 * longLag, want: ErrTooStale},
-		"with a wrong clock": {clockAhead: time.Hour, want: context.DeadlineExceeded},
+		"current":              {want: context.DeadlineExceeded},
+		"briefly behind":       {lag: 2 * longLag, want: context.DeadlineExceeded},
+		"far behind":           {lag: time.Minute, want: ErrTooStale},
+		"catching up slowly":   {lag: time.Minute, gain: 2, want: ErrTooStale},
+		"catching up in time":  {lag: time.Minute, gain: 20, want: context.DeadlineExceeded},
+		"only just started":    {lag: time.Minute, started: true, want: context.DeadlineExceeded},
+		"with its clock ahead": {clockAhead: time.Hour, want: context.DeadlineExceeded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := new(Replica), time.Now()
+			if c.started {
+				r.openedAt = began
+			}
 			follow := func() {
-				r.view.Store(&View{Time: time.Now().Add(-c.lag - c.clockAhead).UnixMilli(), received: time.Now()})
+				lag := max(0, c.lag-c.gain*time.Since(began))
+				r.view.Store(&View{Time: time.Now().Add(-lag - c.clockAhead).UnixMilli(), received: time.Now()})
 			}
 			follow()
 			r.compareClocks(barrier{sentAt: began.Add(-c.lag)}, r.View())
@@ -90,7 +100,7 @@ func TestAReadWaitsOnlyOnALearnerThatIsCurrent(t *testing.T) {
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
 				follow()
 			}
-			if err := context.Cause(ctx); !errors.Is(err, c.want) || c.lag > 0 && time.Since(began) > 2*laggardsPatience {
+			if err := context.Cause(ctx); !errors.Is(err, c.want) || errors.Is(err, ErrTooStale) && time.Since(began) > 2*laggardsPatience {
 				t.Errorf("%s: got %v after %v", name, err, time.Since(began))
 			}
 		})

@@ -9,7 +9,9 @@ import (
 const (
 	// A node lags once its log is longLag behind the voters'.
 	longLag = time.Second
-	// laggardsPatience is all that a read waits on a learner that lags. Another node can answer sooner.
+	// A learner that is hopelessLag behind, and not about to catch up, holds a read for only laggardsPatience. Another node can answer sooner.
+	// A change of leader or of parents takes less.
+	hopelessLag      = 3 * time.Second
 	laggardsPatience = 100 * time.Millisecond
 )
 
@@ -36,24 +38,26 @@ func (r *Replica) compareClocks(passed barrier, v *View) {
 	r.clockAhead.Store(int64(max(0, passed.sentAt.Sub(time.UnixMilli(v.Time)))))
 }
 
-// Await gives the context for a read's wait. It ends after most, or as soon as a learner finds that it lags.
+// Await gives the context for a read's wait. It ends after most, or as soon as a learner finds that it will not be current by then.
 func (r *Replica) Await(ctx context.Context, most time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, most)
-	if r.cfg.Voter {
+	if r.cfg.Voter || time.Since(r.openedAt) < most { // One that has just started has yet to find its sources.
 		return ctx, cancel
 	}
 	ctx, refuse := context.WithCancelCause(ctx)
+	began, first := time.Now(), r.progress().lag
 	var look func()
 	look = func() {
-		if p := r.progress(); p.lags() {
-			refuse(fmt.Errorf("%w: its log is %v old", ErrTooStale, p.lag.Round(time.Millisecond)))
+		lag, waited := r.progress().lag, time.Since(began)
+		if gain := (first - lag).Seconds() / waited.Seconds(); lag > hopelessLag && lag.Seconds() > gain*(most-waited).Seconds() {
+			refuse(fmt.Errorf("%w: its log is %v old", ErrTooStale, lag.Round(time.Millisecond)))
 		} else if ctx.Err() == nil {
 			time.AfterFunc(laggardsPatience, look)
 		}
 	}
-	first := time.AfterFunc(laggardsPatience, look)
+	next := time.AfterFunc(laggardsPatience, look)
 	return ctx, func() {
-		first.Stop()
+		next.Stop()
 		cancel()
 	}
 }
