@@ -191,10 +191,12 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 	if c.HasOperator() && c.Scenario.NoNotaries {
 		c.background.Go(func() { c.attendFirstStart(attending) })
 	}
+	// Asking a herd ten times a second would take the processors that it needs to become ready.
+	every := max(100*time.Millisecond, time.Duration(len(Local(c.Nodes)))*5*time.Millisecond)
 	for _, node := range c.Nodes {
 		if node.IsLocal() || c.HasClients() && node.Role != Learner {
 			group.Go(func() error {
-				if err := Poll(ctx, 100*time.Millisecond, func() error { return node.Serving(ctx, 0) }); err != nil {
+				if err := Poll(ctx, every, func() error { return node.Serving(ctx, 0) }); err != nil {
 					return fmt.Errorf("%s did not become ready: %w", node.Name, err)
 				}
 				return nil
