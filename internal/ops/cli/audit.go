@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"tally/client"
 	"tally/internal/base/jsonfile"
 	"tally/internal/node/config"
+	"tally/internal/node/datafolder"
 	"tally/internal/ops/audit"
 	"tally/verify"
 )
@@ -92,13 +92,13 @@ func (a *app) audit(ctx context.Context, location string, flags auditFlags) erro
 	switch {
 	case flags.node != "":
 		report, err = a.auditNode(ctx, flags, options)
-	case isArchive(location):
+	case audit.IsArchive(location):
 		report, err = audit.Archive(ctx, location, options)
 		if _, unreachable := errors.AsType[*net.OpError](err); unreachable {
 			err = withExit(exitUnavailable, err)
 		}
 	default:
-		dir := dataFolderIn(location)
+		dir := datafolder.Resolve(location)
 		if options.End != nil {
 			waiting, cancel := a.deadline(ctx)
 			audit.AwaitFolder(waiting, dir, genesis, options.End.Size)
@@ -148,22 +148,6 @@ func readCertificates(path string, genesis verify.Genesis) (tails []verify.Tail,
 		return nil, errors.Join(fmt.Errorf("%w: the certificate is of cluster %v", verify.ErrCluster, certificate.Cluster), err)
 	}
 	return []verify.Tail{certificate.Tail}, nil
-}
-
-// isArchive knows an archive's folder by the cluster id that it holds.
-func isArchive(location string) bool {
-	files, _ := os.ReadDir(location)
-	return strings.Contains(location, "://") || slices.ContainsFunc(files, func(f os.DirEntry) bool {
-		return new(verify.ClusterID).UnmarshalText([]byte(f.Name())) == nil
-	})
-}
-
-// dataFolderIn also takes the folder of a node's settings, and then gives the one in which that node last ran.
-func dataFolderIn(dir string) string {
-	if node, err := config.ReadNode(filepath.Join(dir, config.NodeFile)); err == nil && node.Data != "" {
-		return lastUsed(node.Data)
-	}
-	return dir
 }
 
 func (a *app) auditNode(ctx context.Context, flags auditFlags, options audit.Options) (audit.Report, error) {

@@ -6,9 +6,8 @@ import (
 	"fmt"
 
 	"tally/client"
+	"tally/internal/ops/audit"
 	"tally/internal/ops/backup"
-	"tally/internal/ops/operator"
-	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/verify"
 )
@@ -26,7 +25,7 @@ func (a *app) askEnd(ctx context.Context, location string, genesis verify.Genesi
 	}
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	end, err := a.proveEnd(ctx, c, location != "" && isArchive(location))
+	end, err := a.proveEnd(ctx, c, location != "" && audit.IsArchive(location))
 	if err != nil {
 		return nil, fmt.Errorf("the cluster gave no end (%w)", err)
 	}
@@ -52,42 +51,10 @@ func (a *app) proveEnd(ctx context.Context, c connection, ofArchive bool) (verif
 	}
 	o := c.operator()
 	defer o.Close()
-	size, err := archivedSize(ctx, o)
+	size, err := o.ArchivedSize(ctx)
 	if err != nil {
 		return verify.Tail{}, err
 	}
 	proved, err := reader.ProveConsistency(ctx, size, client.Freshness{MinIndex: size})
 	return verify.Tail{Size: size, Root: proved.OldRoot}, err
-}
-
-// archivedSize is how far the voters have archived. If they keep no archive, it is how far any learner has.
-func archivedSize(ctx context.Context, o *operator.Operator) (uint64, error) {
-	most := func(nodes []operator.Node) (size uint64, answers int) {
-		for _, n := range nodes {
-			if stored := n.Status.GetStorage(); stored != nil {
-				// A node of an earlier release names no archived index, but it has pruned only what is archived.
-				size, answers = max(size, stored.GetArchivedIndex()), answers+1
-				if stored.ArchiveFoundMs != nil {
-					size = max(size, stored.GetFirstIndex()-stored.GetFirstIndex()%archive.PackSize)
-				}
-			}
-		}
-		return size, answers
-	}
-	cluster, err := o.SurveyVoters(ctx)
-	if err != nil {
-		return 0, err
-	}
-	size, answers := most(cluster.Voters)
-	if answers < 2 {
-		return 0, errors.New("fewer than two voters said how far they have archived")
-	}
-	if size == 0 {
-		cluster, err = o.Survey(ctx)
-		size, _ = most(cluster.Learners)
-	}
-	if err == nil && size == 0 {
-		err = errors.New("no node has found anything in an archive yet")
-	}
-	return size, err
 }

@@ -12,6 +12,7 @@ import (
 	"tally/internal/credentials/pki"
 	"tally/internal/node/archivist"
 	"tally/internal/node/config"
+	"tally/internal/node/datafolder"
 	"tally/internal/ops/backup"
 	"tally/internal/retention"
 	"tally/internal/storage/archive"
@@ -55,32 +56,6 @@ With --check, read a backup to its end and verify it. That needs no node and no 
 	return command
 }
 
-// readNodeAndGenesis reads a node's settings. data, unless empty, overrides its data folder. fills says that the command may begin with an empty one.
-func readNodeAndGenesis(ctx context.Context, node, data string, fills bool) (config.Node, verify.Genesis, error) {
-	settings, err := config.ReadNode(node)
-	usual := settings.Data
-	switch {
-	case err != nil:
-	case data != "":
-		settings.Data = data
-	case settings.Data == "":
-		err = fmt.Errorf(`%s: the field "data" is missing`, node)
-	default:
-		err = checkRunsInItsFolder(ctx, settings)
-	}
-	if err == nil {
-		err = config.CheckVolume(settings)
-	}
-	if err == nil {
-		err = checkIsItsFolder(usual, settings, fills)
-	}
-	if err != nil {
-		return settings, verify.Genesis{}, err
-	}
-	genesis, err := config.ReadGenesis(settings.Genesis)
-	return settings, genesis, err
-}
-
 // entryProgress shows how many entries a backup or restore has been through.
 func (a *app) entryProgress(description string) (progress backup.Progress, finish func() error) {
 	bar := a.progress(description, 0, false)
@@ -91,7 +66,7 @@ func (a *app) entryProgress(description string) (progress backup.Progress, finis
 }
 
 func (a *app) takeBackup(command *cobra.Command, dir, node, data string, rate int64) error {
-	settings, genesis, err := readNodeAndGenesis(command.Context(), node, data, false)
+	settings, genesis, err := datafolder.ReadSettings(command.Context(), node, data, false)
 	if err != nil {
 		return err
 	}
@@ -140,7 +115,7 @@ Entries that the node has and the backup lacks are deleted only once the archive
   tally restore /backups/monday --config bank/nodes/a --overwrite`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			settings, genesis, err := readNodeAndGenesis(command.Context(), node, data, true)
+			settings, genesis, err := datafolder.ReadSettings(command.Context(), node, data, true)
 			if err != nil {
 				return err
 			}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/api/gen/tallyv1"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 )
@@ -42,11 +41,7 @@ func (a *app) publishFolder(ctx context.Context, s *site.Site, dir string, _ []s
 }
 
 func (a *app) publishSettings(ctx context.Context, c connection, cluster *operator.Operator) error {
-	err := cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
-		_, err := voter.Publish(ctx, &tallyv1.PublishRequest{Revoked: c.Credentials.Trust().Revoked})
-		return err
-	})
-	if err != nil {
+	if err := cluster.PublishRevocations(ctx, c.Credentials.Trust().Revoked); err != nil {
 		return err
 	}
 	return a.printPublished("The log holds the revocations that your settings know of. For those of the operator's folder, give --dir.")

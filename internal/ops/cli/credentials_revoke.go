@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/wait"
 	"tally/internal/credentials/pki"
 	"tally/internal/ops/operator"
@@ -21,9 +20,6 @@ import (
 
 // settling is longer than a voter's view may lag behind a command that it takes. So after it, every voter refuses the holder.
 const settling = time.Second
-
-// provingTime bounds the wait for the proof of a revocation.
-const provingTime, provingPoll = 5 * time.Second, 100 * time.Millisecond
 
 // clockPatience is how long a revocation in the folder waits to compare this host's clock with the voters'.
 // Earlier releases would refuse the name's next certificate until the date of one that is far ahead.
@@ -49,10 +45,10 @@ keeps it. Otherwise the exit code is 3, and it says whether the revocation is in
 			var unsecured error
 			err := a.asAdmin(command.Context(), func(ctx context.Context, c connection, cluster *operator.Operator) error {
 				before := c.Credentials.Logged().Revoked.TimeOf(args[0])
-				if err := revokeInLog(ctx, cluster, args[0]); err != nil {
+				if err := cluster.Revoke(ctx, args[0]); err != nil {
 					return err
 				}
-				_ = keepRevocation(ctx, c, args[0], before) // The seats hold it even if these settings cannot.
+				_ = c.Keeper.LearnRevocation(ctx, args[0], before) // The seats hold it even if these settings cannot.
 				wait.Sleep(command.Context(), settling)
 				unsecured = secureRevocation(command.Context(), a.timeout, cluster)
 				return nil
@@ -67,13 +63,6 @@ keeps it. Otherwise the exit code is 3, and it says whether the revocation is in
 	}
 }
 
-func revokeInLog(ctx context.Context, cluster *operator.Operator, nameOrSerial string) error {
-	return cluster.AskAVoter(ctx, func(voter operator.Registrar) error {
-		_, err := voter.Revoke(ctx, &tallyv1.RevokeRequest{NameOrSerial: nameOrSerial})
-		return err
-	})
-}
-
 // secureRevocation waits until a logged revocation would outlive any two seats. It has its own timeout, since the revocation may have used one up.
 func secureRevocation(ctx context.Context, timeout time.Duration, cluster *operator.Operator) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -83,23 +72,6 @@ func secureRevocation(ctx context.Context, timeout time.Duration, cluster *opera
 			"Bring back that voter or its notary, or replace them, and run this again. If you must found a successor first, use these settings, and revoke again in it", err))
 	}
 	return nil
-}
-
-// keepRevocation has the admin's settings learn a revocation, so that a successor gets it even if the entry is lost.
-// A node can prove it only from the next state hash on.
-func keepRevocation(ctx context.Context, c connection, nameOrSerial string, before int64) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), provingTime) // The revocation may have used up the timeout.
-	defer cancel()
-	for {
-		_ = c.Keeper.Refresh(ctx) // What it has learned shows below.
-		// A serial number keeps the time of its first revocation.
-		if revoked := c.Credentials.Logged().Revoked; revoked.TimeOf(nameOrSerial) != before || revoked[nameOrSerial] != 0 {
-			return c.Credentials.Keep()
-		}
-		if !wait.Sleep(ctx, provingPoll) {
-			return errors.New("no node has proved it yet")
-		}
-	}
 }
 
 // revokeInFolder asks the log too, which knows the certificates that the folder does not, and a misspelt name.
@@ -125,7 +97,7 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 	asking, cancel := context.WithTimeout(ctx, maxTelling)
 	defer cancel()
 	untold := a.asFoldersAdmin(asking, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-		return revokeInLog(ctx, cluster, target)
+		return cluster.Revoke(ctx, target)
 	})
 	switch unlisted := errors.Is(untold, operator.ErrNoHolder); {
 	case untold == nil:
@@ -151,7 +123,7 @@ func (a *app) revokeInFolder(ctx context.Context, s *site.Site, dir string, args
 			return nil
 		}
 		if c.Credentials.Trust().Revoked.TimeOf(target) == before { // Settings outside the folder have not got its CA file.
-			_ = keepRevocation(asking, c, target, before) // The folder holds it even if they cannot.
+			_ = c.Keeper.LearnRevocation(asking, target, before) // The folder holds it even if they cannot.
 		}
 		unsecured = secureRevocation(ctx, a.timeout, cluster)
 		return nil

@@ -16,6 +16,7 @@ import (
 	"tally/internal/credentials/pki"
 	"tally/internal/node"
 	"tally/internal/node/config"
+	"tally/internal/node/datafolder"
 )
 
 func (a *app) voterCommand() *cobra.Command {
@@ -67,7 +68,7 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 			return err
 		}
 		if role == pki.Voter {
-			if err := checkNotAstray(usual, settings.Data); err != nil {
+			if err := datafolder.CheckNotAstray(usual, settings.Data); err != nil {
 				return err
 			}
 		}
@@ -127,7 +128,7 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 		Settings: settings, Role: role, MachineName: a.program.MachineName, Machine: a.program.Machine,
 		Logger: a.logger(options.verbose), OwnsProcess: a.program.Network == nil, OneClock: options.oneClock, ServeOutdated: a.program.ServeOutdated,
 	}
-	c.Accepted = func() { noteStart(c.Logger, usual, settings) }
+	c.Accepted = func() { datafolder.NoteStart(c.Logger, usual, settings) }
 	if err := options.lab.apply(&c); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
+	"tally/internal/node/datafolder"
 	"tally/internal/notary/registry"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
@@ -58,7 +59,7 @@ which the other two voters admit by themselves. It refuses data that is sound.`,
 			return err
 		}
 		settings.Data = dir
-		if err := checkIsItsFolder(usual, settings, true); err != nil {
+		if err := datafolder.CheckOwner(usual, settings, true); err != nil {
 			return err
 		}
 		if err := registry.Create(disk.OS{}, dir); errors.Is(err, registry.ErrExists) {

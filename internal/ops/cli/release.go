@@ -1,25 +1,16 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/credentials/pki"
-	"tally/internal/net/transport"
-	"tally/internal/node/archivist"
+	"tally/internal/node/datafolder"
 	"tally/internal/ops/operator"
-	"tally/internal/retention"
-	"tally/internal/storage/archive"
-	"tally/internal/storage/disk"
-	"tally/internal/storage/store"
-	"tally/verify"
 )
 
 func (a *app) releaseCommand() *cobra.Command {
@@ -71,42 +62,18 @@ func (a *app) releaseRunning(ctx context.Context, r operator.Release) (operator.
 }
 
 func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data string) (none operator.Released, _ error) {
-	settings, genesis, err := readNodeAndGenesis(ctx, node, data, false)
+	settings, genesis, err := datafolder.ReadSettings(ctx, node, data, false)
 	if err != nil {
 		return none, err
 	}
-	own, unread := pki.ReadCertificate(settings.Credential) // It may have been revoked, or have expired.
-	dial, noProxy := transport.Proxy(settings.Proxy)
-	if err := errors.Join(unread, noProxy); err != nil {
+	stopped, err := datafolder.OpenStopped(settings, genesis)
+	if errors.Is(err, datafolder.ErrArchiveUnknown) {
+		return none, withExit(exitUnhealthy, err)
+	} else if err != nil {
 		return none, err
 	}
-	r.Node = own.Subject.CommonName
-	log, err := store.Open(store.Options{Dir: settings.Data, Genesis: genesis, ReadOnly: true})
-	if err != nil {
-		return none, err
-	}
-	defer log.Close()
-	// A disk that is mounted read-only cannot be locked, and no node runs on it.
-	if lock, err := store.Lock(disk.OS{}, settings.Data); errors.Is(err, disk.ErrLocked) {
-		return none, fmt.Errorf("%[1]s is running; stop it, or ask it with: tally release %[1]s", r.Node)
-	} else if err == nil {
-		defer lock.Close()
-	}
-	history, err := verify.NewHistory(genesis, log.Handovers()...)
-	if err != nil {
-		return none, err
-	}
-	folder := retention.Holder{Log: log, NeedsArchive: settings.Archive != "" || slices.ContainsFunc(history.Eras(), func(era verify.Era) bool {
-		_, seated := era.Membership.SeatOf(r.Node)
-		return seated
-	})}
-	noted, err := archivist.Noted(disk.OS{}, settings.Data)
-	if err != nil && settings.Archive == "" {
-		return none, withExit(exitUnhealthy, fmt.Errorf(`keep the disk of %s: the archive may lie on it, and its note of the archive's place cannot be read; set "archive" in its node.json: %w`, r.Node, err))
-	}
-	if place := cmp.Or(settings.Archive, noted); place != "" {
-		folder.Archive, folder.NoArchive = archive.OpenVia(place, genesis, dial)
-	}
+	defer stopped.Close()
+	r.Node = stopped.Name
 	// The voters refuse a retired voter's credential, so the user's own comes first.
 	via, err := a.connection()
 	if err != nil || via.Genesis.ID() != genesis.ID() {
@@ -118,7 +85,7 @@ func (a *app) releaseStopped(ctx context.Context, r operator.Release, node, data
 	}
 	o := via.operator()
 	defer o.Close()
-	return o.ReleaseStopped(ctx, r, folder, history.Membership())
+	return o.ReleaseStopped(ctx, r, stopped.Holder, stopped.Membership)
 }
 
 func (a *app) printReleased(done operator.Released) error {

@@ -12,6 +12,7 @@ import (
 	"tally/internal/net/tcp"
 	"tally/internal/node"
 	"tally/internal/node/config"
+	"tally/internal/node/datafolder"
 	"tally/ledger"
 	"tally/machine"
 )
@@ -49,10 +50,10 @@ Choose one healthy node, keep it running, and give its state to each of the othe
 			usual := settings.Data
 			if data != "" {
 				settings.Data = data
-			} else if err := checkNotLeft(usual); err != nil {
+			} else if err := datafolder.CheckNotLeft(usual); err != nil {
 				return err
 			}
-			if err := checkIsItsFolder(usual, settings, false); err != nil {
+			if err := datafolder.CheckOwner(usual, settings, false); err != nil {
 				return err
 			}
 			state, err := node.AdoptState(command.Context(), settings, from)

@@ -1,4 +1,8 @@
-package cli
+// Package datafolder keeps a node, or a command that works on its files, from using the wrong data folder.
+//
+// A node may be started with --data in another folder than its settings name, which this package calls the usual folder.
+// So each start leaves two notes: the node's name in the folder that it uses, and that folder's path in the usual folder.
+package datafolder
 
 import (
 	"context"
@@ -25,7 +29,7 @@ const (
 	userName = "node"
 )
 
-// lastUsed is the folder in which a node last ran, given the one in its settings.
+// lastUsed returns the folder in which a node last ran.
 func lastUsed(usual string) string {
 	if left, err := os.ReadFile(filepath.Join(usual, leftName)); err == nil {
 		return string(left)
@@ -46,9 +50,9 @@ func noteUser(settings config.Node) error {
 	return disk.WriteFile(disk.OS{}, path, []byte(name))
 }
 
-// checkIsItsFolder is the one test of every command that works on a node's data folder. It refuses a folder that shows itself to be
-// another node's. Unless the command fills it, it also refuses one with no log, if the node last ran elsewhere. It changes nothing.
-func checkIsItsFolder(usual string, settings config.Node, fills bool) error {
+// CheckOwner must precede every command that works on a node's data folder. It refuses another node's folder.
+// Unless the command fills the folder, it also refuses a folder with no log, if the node last ran elsewhere. It changes nothing.
+func CheckOwner(usual string, settings config.Node, fills bool) error {
 	data := settings.Data
 	if last := lastUsed(usual); !fills && !store.Exists(disk.OS{}, data) && !isSamePath(data, last) {
 		return fmt.Errorf("%s holds no log, and the node last ran in %s; check --data, and what is mounted there", data, last)
@@ -67,7 +71,7 @@ func checkIsItsFolder(usual string, settings config.Node, fills bool) error {
 	return checkKeysAreOf(name, settings)
 }
 
-// checkKeysAreOf knows a voter's folder in which only an earlier release has run. The command itself says why a folder cannot be read.
+// checkKeysAreOf tells whose folder it is by the signing keys, since earlier releases left no name there. The command itself says why a folder cannot be read.
 func checkKeysAreOf(name string, settings config.Node) error {
 	keys, _ := voter.PublicKeys(disk.OS{}, settings.Data)
 	genesis, err := config.ReadGenesis(settings.Genesis)
@@ -133,11 +137,11 @@ func unlessHung(work func() error) error {
 	}
 }
 
-// checkNotAstray refuses a voter a folder with no keys while the one that it last used has them. That is a mistyped or forgotten --data,
-// and its peers would readmit it as wiped, which makes the true folder a lost one.
-func checkNotAstray(usual, used string) error {
+// CheckNotAstray refuses a voter a folder with no keys while its last folder has them, as after a mistyped --data.
+// Its peers would otherwise readmit the voter as wiped, and the true folder would count as lost.
+func CheckNotAstray(usual, used string) error {
 	err := unlessHung(func() error {
-		if last := keysLeftIn(usual, used); last != "" {
+		if last := KeysLeftIn(usual, used); last != "" {
 			return fmt.Errorf("%s holds no signing key, and this voter's is still in %s; start it with --data %[2]s. "+
 				"To give that folder up and start as a wiped voter, rename it or take its disk away", used, last)
 		}
@@ -149,8 +153,8 @@ func checkNotAstray(usual, used string) error {
 	return err
 }
 
-// keysLeftIn names the folder in which a voter last ran, if that has signing keys and the one in use has none.
-func keysLeftIn(usual, used string) string {
+// KeysLeftIn names the folder in which a voter last ran, if that folder has signing keys and the folder in use has none.
+func KeysLeftIn(usual, used string) string {
 	last := lastUsed(usual)
 	if keys, _ := voter.PublicKeys(disk.OS{}, last); len(keys) == 0 || voter.HasKeys(disk.OS{}, used) { // Keys that cannot be read are a reason to leave.
 		return ""
@@ -158,8 +162,8 @@ func keysLeftIn(usual, used string) string {
 	return last
 }
 
-// noteStart comes after a start has accepted its folder. One that is refused must not spoil what is known of the true one.
-func noteStart(logger *slog.Logger, usual string, settings config.Node) {
+// NoteStart leaves both notes. Call it only once the start has accepted its folder, so that a refused start cannot overwrite them.
+func NoteStart(logger *slog.Logger, usual string, settings config.Node) {
 	if err := noteUser(settings); err != nil {
 		logger.Warn("the node could not write its name into its data folder", "error", err)
 	}
@@ -168,8 +172,8 @@ func noteStart(logger *slog.Logger, usual string, settings config.Node) {
 	}
 }
 
-// checkNotLeft refuses the folder in a node's settings if the node was last started in another.
-func checkNotLeft(data string) error {
+// CheckNotLeft refuses the folder in a node's settings if the node was last started in another.
+func CheckNotLeft(data string) error {
 	used, err := os.ReadFile(filepath.Join(data, leftName))
 	if err != nil {
 		return nil //nolint:nilerr // There is no note, or the command is about to say what is wrong with the folder.
@@ -180,7 +184,7 @@ func checkNotLeft(data string) error {
 // checkRunsInItsFolder refuses the folder in a node's settings if that node runs, and does not hold it.
 // It was then started with --data, and this folder was left behind.
 func checkRunsInItsFolder(ctx context.Context, node config.Node) error {
-	if err := checkNotLeft(node.Data); err != nil {
+	if err := CheckNotLeft(node.Data); err != nil {
 		return err
 	}
 	// A node binds its port just before it locks its folder, and frees it just after, so one look is not enough.
@@ -199,4 +203,38 @@ func checkRunsInItsFolder(ctx context.Context, node config.Node) error {
 		_ = lock.Close()
 	}
 	return fmt.Errorf("a node runs at %s, and not in %s; give the folder that you mean with --data", node.Address, node.Data)
+}
+
+// ReadSettings reads a node's settings. data, unless empty, overrides its data folder. fills says that the command may begin with an empty folder.
+func ReadSettings(ctx context.Context, node, data string, fills bool) (config.Node, verify.Genesis, error) {
+	settings, err := config.ReadNode(node)
+	usual := settings.Data
+	switch {
+	case err != nil:
+	case data != "":
+		settings.Data = data
+	case settings.Data == "":
+		err = fmt.Errorf(`%s: the field "data" is missing`, node)
+	default:
+		err = checkRunsInItsFolder(ctx, settings)
+	}
+	if err == nil {
+		err = config.CheckVolume(settings)
+	}
+	if err == nil {
+		err = CheckOwner(usual, settings, fills)
+	}
+	if err != nil {
+		return settings, verify.Genesis{}, err
+	}
+	genesis, err := config.ReadGenesis(settings.Genesis)
+	return settings, genesis, err
+}
+
+// Resolve returns dir, or if dir holds a node's settings, the data folder in which that node last ran.
+func Resolve(dir string) string {
+	if node, err := config.ReadNode(filepath.Join(dir, config.NodeFile)); err == nil && node.Data != "" {
+		return lastUsed(node.Data)
+	}
+	return dir
 }
