@@ -103,7 +103,7 @@ func TestAJointProofGivesAllItsReceiptsOrNone(t *testing.T) {
 	c := log.Fill(7).Certificate
 	receive := func(spoil func(*tallyv1.SubmitStreamResponse)) ([]Receipt, error) {
 		w := newWaiting(log)
-		w.router.maxPending, w.router.window = 2, 2
+		w.router.maxPending = 2
 		first := w.conn.route.flights[0].call
 		_ = w.router.submit(&call{ctx: t.Context(), leaf: log.Entries[5].Leaf(), done: first.done}, time.Now())
 		response := &tallyv1.SubmitStreamResponse{Certificate: c.Append(nil), Outcomes: []*tallyv1.Outcome{{Index: 3}, {Sequence: 1, Index: 5}}}

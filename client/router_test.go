@@ -36,6 +36,11 @@ func TestHealthyClusterUsesOnlyTheNearestVoter(t *testing.T) {
 
 func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 	const lasts = 2 * time.Second
+	// A voter that cannot save withdraws its credit. TestLeavesAVoterThatGrantsCreditAndSavesNothing has one that does not.
+	withdraw := func(w *world) {
+		w.after(48*ms, func() { w.grant(near, 0) })
+		w.after(lasts, func() { w.grant(near, unrationed) })
+	}
 	faults := map[string]func(w *world, v *modelVoter){
 		"killed": func(w *world, _ *modelVoter) { w.kill(near, lasts) },
 		"paused": func(w *world, v *modelVoter) { v.pausedUntil = w.now.Add(lasts) },
@@ -44,10 +49,14 @@ func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 			w.after(lasts, func() { v.roundTrip -= time.Second })
 		},
 		"slow disk": func(w *world, v *modelVoter) {
+			withdraw(w)
 			v.commit += 300 * ms
 			w.after(lasts, func() { v.commit -= 300 * ms })
 		},
-		"cut off from the other voters": func(w *world, v *modelVoter) { v.stalledUntil = w.now.Add(lasts) },
+		"cut off from the other voters": func(w *world, v *modelVoter) {
+			withdraw(w)
+			v.stalledUntil = w.now.Add(lasts)
+		},
 		"refusing": func(w *world, v *modelVoter) {
 			v.unavailable = true
 			w.after(lasts, func() { v.unavailable = false })
@@ -133,6 +142,7 @@ func testOverload(t *testing.T, longestQueue time.Duration) {
 	t.Helper()
 	const capacity = 1000
 	w := newWorld(t)
+	w.grantAll(int(capacity * longestQueue.Seconds())) // A voter grants what its queue holds.
 	for _, v := range w.voters {
 		v.perCommand, v.longestQueue = time.Second/capacity, longestQueue
 	}
@@ -193,9 +203,11 @@ func TestGivingUpSaysWhetherTheCommandWasSent(t *testing.T) {
 
 func TestAbandonedCommandsDoNotHoldTheWindow(t *testing.T) {
 	w := newWorld(t)
-	w.router.window = minWindow
+	const credit = 2
+	w.voters[near].credit = new(credit)
+	w.run(2 * pingInterval) // The next pong brings that credit.
 	w.voters[near].stalledUntil = w.now.Add(time.Hour)
-	for range minWindow {
+	for range credit {
 		k := &call{ctx: context.Background()}
 		if err := w.router.submit(k, w.now); err != nil || !w.router.finish(k) {
 			t.Fatal(err)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -52,7 +53,7 @@ type modelVoter struct {
 	busyUntil         time.Time
 	falters           bool
 	expectsNothing    bool
-	credit            *int // nil for a voter of the second release
+	credit            *int // nil for plenty
 
 	loggedAt   time.Time // of its newest copy
 	connection int
@@ -159,9 +160,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 		arrive := func() {
 			if v.connection == connection {
 				route.heard, route.leader, route.falters = w.now, uint32(w.leader+1), v.falters
-				if v.credit != nil {
-					w.router.granted(route, *v.credit, w.now)
-				}
+				w.router.granted(route, *cmp.Or(v.credit, new(unrationed)), w.now)
 				do()
 				w.router.drain(w.now)
 			}
