@@ -159,7 +159,7 @@ func TestAPrunedSuccessorFinishesAFileAndSendsAgainWhatItLost(t *testing.T) {
 	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path, "--batch", "may")
 	s.succeed()
 	s.want(0, fmt.Sprint(2+2*pairs, " booked"), "bulk", path, "--batch", "may")
-	s.want(4, "all its lines are paid", "bulk", path, "--batch", "may")
+	s.want(9, "all its lines are paid", "bulk", path, "--batch", "may")
 	s.wantBalance(2, pairs)
 }
 

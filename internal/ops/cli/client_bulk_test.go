@@ -90,7 +90,7 @@ func TestAFileIsPaidOnceAndCorrectedUnderANewName(t *testing.T) {
 	s.wantBalance(3, 10)
 	s.want(0, "1 of 1 commands", "bulk", s.write("rest.csv", strings.ReplaceAll(rest, "500", "50")), "--batch", "rest")
 	s.want(0, "1 booked, 2 booked before", send("whole", "2,3,50,B\n2,3,1,C\n"+rent, "61")...)
-	s.want(4, "all its lines are paid", send("whole", rent+"2,3,50,B\n2,3,1,C\n", "61")...)
+	s.want(9, "all its lines are paid", send("whole", rent+"2,3,50,B\n2,3,1,C\n", "61")...)
 	s.want(4, "under another name", send("june", rent+"2,3,50,B\n2,3,1,C\n", "61")...)
 	s.want(4, "reference_reused", send("dearer", "2,3,11,000417\n", "11")...)
 	s.wantBalance(3, 61)
@@ -114,7 +114,7 @@ func TestAPayrollWithoutReferencesIsPaidByTheCommandsThatTheMessagesName(t *test
 		return named(s.Run("bulk", s.write("pay.csv", header+rows), "--batch", "any", "--decimals", "2", "--ignore-column", "name", "--total", total), name)
 	}
 	s.want(0, "3 booked", named(s.Run(copyOf(ann+bob+bob, "1214,50", "may")...), "")...)
-	s.want(4, "all its lines are paid", named(s.Run(copyOf(bob+ann+bob, "1214,50", "may")...), "")...)
+	s.want(9, "all its lines are paid", named(s.Run(copyOf(bob+ann+bob, "1214,50", "may")...), "")...)
 	s.want(0, "1 booked, 3 booked before", append(named(s.Run(copyOf(bob+bob+ann+bob, "1221,50", "may")...), ""), "--batch", "may-2")...)
 	s.want(4, "paid on top of it", copyOf("Ann;1;2;1.300,50\n"+bob+bob+bob, "1321,50", "may")...)
 	if text := s.read(filepath.Join(s.dir, "pay.may.csv")); !strings.Contains(text, ann) {

@@ -104,9 +104,12 @@ type FileRun struct {
 // ExitRefused means that a line was refused, or that the run sent nothing.
 const ExitRefused = 4
 
+// ExitPaidBefore means that an earlier run finished the batch. The last release says so with ExitRefused.
+const ExitPaidBefore = 9
+
 // Finished reports whether the command said that every line is paid, by this run or an earlier one of the batch.
 func (r FileRun) Finished() bool {
-	return r.Exit == 0 || r.Exit == ExitRefused && strings.Contains(r.Said, "all its lines are paid")
+	return r.Exit == 0 || r.Exit == ExitPaidBefore || r.Exit == ExitRefused && strings.Contains(r.Said, "all its lines are paid")
 }
 
 // Record is one schedule. Its methods are safe for several goroutines.

@@ -114,7 +114,7 @@ func (t *Traffic) sendFile(ctx context.Context, lifetimes ...time.Duration) erro
 		c.file, c.paid, c.usual = nil, runs[i].Lines, min(time.Duration(runs[i].End-runs[i].Start), 2*c.usual+time.Second)
 		return nil
 	}
-	if runs[0].Exit == record.ExitRefused {
+	if runs[0].Exit == record.ExitRefused || runs[0].Exit == record.ExitPaidBefore {
 		t.edit(ctx, c.file)
 	}
 	return fmt.Errorf("%s is not finished: %s", runs[0].Batch, runs[0].Said)
