@@ -98,8 +98,8 @@ func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
 // startPrometheus runs the shipped configuration against a cluster, and returns the address of its API.
 func startPrometheus(t *testing.T, program string, c *testcluster.Cluster) string {
 	dir := c.UserDir("prometheus")
-	targets := fmt.Sprintf("targets: [%q, %q, %q, %q]", c.Voters[0].Address, c.Voters[1].Address, c.Voters[2].Address, c.Learners[0].Address)
-	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(read(t, "prometheus/prometheus.yml"), targets)
+	testkit.Must(t, os.WriteFile(filepath.Join(dir, "targets.json"), []byte(c.MustRun("status", "--targets")), 0o600))
+	config := read(t, "prometheus/prometheus.yml")
 	testkit.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(strings.ReplaceAll(config, "10s", "1s")), 0o600))
 	testkit.Must(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), []byte(read(t, "prometheus/alerts.yml")), 0o600))
 	address := testcluster.Loopback() + ":19090"
@@ -119,7 +119,7 @@ func TestPrometheusScrapesAClusterAndEveryPanelHasData(t *testing.T) {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
 	testkit.Must(t, json.Unmarshal([]byte(read(t, "grafana/dashboard.json")), &dashboard))
-	queries := []string{`sum(up{job="tally"}) == 4`, `ALERTS{alertname="TallyCertificateExpiring"}`}
+	queries := []string{`sum(up{job="tally"}) == 7`, `ALERTS{alertname="TallyCertificateExpiring"}`}
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			queries = append(queries, strings.ReplaceAll(target.Expr, "$cluster", "bank"))

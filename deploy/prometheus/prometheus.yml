@@ -1,5 +1,6 @@
 # Issue the credential with: tally credentials issue prometheus --role monitor
 # Put its credential.pem and ca.pem beside this file. Prometheus rereads them when they change.
+# List the nodes beside it too, and again whenever they change: tally status --targets >targets.json
 global:
   scrape_interval: 10s
   evaluation_interval: 10s
@@ -14,7 +15,8 @@ scrape_configs:
       ca_file: ca.pem
       cert_file: credential.pem
       key_file: credential.pem
-    static_configs:
+    file_sd_configs:
+      - files: [targets.json]
+    relabel_configs:
       # The rules and the dashboard group nodes by this label.
-      - labels: {cluster: bank}
-        targets: ["fra.example:7400", "par.example:7400", "mil.example:7400", "fra-2.example:7400", "par-2.example:7400", "mil-2.example:7400"]
+      - {target_label: cluster, replacement: bank}

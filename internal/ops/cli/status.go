@@ -42,7 +42,7 @@ func orUnavailable(err error, otherwise int) error {
 }
 
 func (a *app) statusCommand() *cobra.Command {
-	var all, wait, web bool
+	var all, wait, web, targets bool
 	var port uint16
 	var only []string
 	command := &cobra.Command{
@@ -52,11 +52,15 @@ func (a *app) statusCommand() *cobra.Command {
 		Example: `  tally status
   tally status --wait --timeout 2m
   tally status --web
-  tally status --json`,
+  tally status --json
+  tally status --targets >targets.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if web {
 				return a.statusPage(command.Context(), port)
+			}
+			if targets {
+				return a.withOperator(command.Context(), a.printTargets)
 			}
 			return a.status(command.Context(), all, wait || len(only) > 0, only)
 		},
@@ -66,8 +70,9 @@ func (a *app) statusCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&only, "wait-for", nil, "like --wait, but only for the voters, their notaries and the node of this `name`")
 	command.Flags().BoolVar(&web, "web", false, "serve a live page to a browser on this machine, until Ctrl-C")
 	command.Flags().Uint16Var(&port, "port", 0, "the page's port on 127.0.0.1 (default any free one)")
-	command.MarkFlagsMutuallyExclusive("web", "wait")
-	command.MarkFlagsMutuallyExclusive("web", "wait-for")
+	command.Flags().BoolVar(&targets, "targets", false, "only list every node's address, as a file of targets for Prometheus")
+	command.MarkFlagsMutuallyExclusive("web", "targets", "wait")
+	command.MarkFlagsMutuallyExclusive("web", "targets", "wait-for")
 	return command
 }
 
@@ -97,6 +102,21 @@ func (a *app) status(ctx context.Context, all, wait bool, only []string) error {
 		return withExit(exitUnhealthy, fmt.Errorf("alarms raised: %d", len(cluster.Alarms)))
 	}
 	return withExit(exitUnhealthy, unsettled)
+}
+
+// printTargets lists nodes that are down too, so that Prometheus raises their alerts.
+func (a *app) printTargets(ctx context.Context, o *operator.Operator) error {
+	cluster, err := o.Survey(ctx)
+	if err != nil {
+		return err
+	}
+	var addresses []string
+	for _, node := range slices.Concat(cluster.Voters, cluster.Notaries, cluster.Learners) {
+		if node.Address != "" {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return jsonEncoder(a.stdout).Encode([]map[string]any{{"targets": addresses}})
 }
 
 func (a *app) statusPage(ctx context.Context, port uint16) error {

@@ -1,11 +1,15 @@
 package alarms_test
 
 import (
+	"context"
+	"errors"
 	"regexp"
+	"sync"
 	"testing"
 	"time"
 
-	"tally/internal/testing/kit"
+	"tally/internal/base/wait"
+	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
@@ -33,4 +37,32 @@ func mustNameASlowDisk(t *testing.T, options testcluster.Options, fail func(test
 	c.Voters[2].Start()
 	load.Finish()
 	c.AwaitCleared("commands_slow")
+}
+
+func TestSlowCommandsNameASlowNotary(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.Voters[2].Stop() // so that every command needs the slow notary
+	stalling, stop := context.WithCancel(t.Context())
+	var stalls sync.WaitGroup
+	defer stalls.Wait()
+	defer stop()
+	stalls.Go(func() {
+		for wait.Sleep(stalling, 10*time.Millisecond) {
+			c.Notaries[0].Pause()
+			wait.Sleep(stalling, 300*time.Millisecond)
+			c.Notaries[0].Resume()
+		}
+	})
+	load := c.StartLoad()
+	named := regexp.MustCompile(`ALARM commands_slow .* each call to this voter's notary takes .*\n.*Check this voter's notary`)
+	c.Await(func() error {
+		if out := c.Run("status").Stdout; !named.MatchString(out) {
+			return errors.New(out)
+		}
+		return nil
+	})
+	stop()
+	load.Finish()
 }

@@ -91,7 +91,10 @@ before_add_a_learner() {
 
 lose() { ssh "${host[$1]}" systemctl stop && rm -r "$HOSTS/${host[$1]}/var/lib/tally"; }
 
-before_replace_a_notary() { lose b-notary; }
+before_replace_a_notary() {
+  grep -qF "\"${host[b2]}:7400\"" deploy/prometheus/targets.json # The voter that was swapped in is scraped.
+  lose b-notary
+}
 
 before_lose_a_region() { lose c$SUFFIX && lose c-notary; }
 
@@ -131,5 +134,6 @@ at_the_end() {
   rm receipt-lose_two_voters.json
   for receipt in receipt-*.json; do tally verify "$receipt" --genesis bank/genesis-*.json; done
   tally audit "$HOSTS/${host[d]}/var/lib/tally/data"
+  grep -q retain "$HOSTS/${host[d]}/var/lib/tally/node.json" # It was installed after retention was turned on.
   if [[ $SUFFIX ]]; then check_old; fi
 }
