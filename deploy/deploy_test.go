@@ -75,13 +75,13 @@ func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
 	_, party := c.Party("prometheus")
 	metrics, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Voters[0].Address+"/metrics")
 	testkit.Must(t, err)
-	for _, name := range regexp.MustCompile(`\btally_\w+`).FindAllString(read(t, "prometheus/alerts.yml")+read(t, "grafana/dashboard.json"), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(metrics) {
-			t.Errorf("no voter exports %s", name)
-		}
-	}
 	notarys, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Notaries[0].Address+"/metrics")
 	testkit.Must(t, err)
+	for _, name := range regexp.MustCompile(`\btally_\w+`).FindAllString(read(t, "prometheus/alerts.yml")+read(t, "grafana/dashboard.json"), -1) {
+		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(slices.Concat(metrics, notarys)) {
+			t.Errorf("no voter or notary exports %s", name)
+		}
+	}
 	if !regexp.MustCompile(`(?m)^tally_notary_syncs_total [1-9]`).Match(notarys) {
 		t.Errorf("the notary counts no sync:\n%s", notarys)
 	}

@@ -43,7 +43,7 @@ func TestNoReceiptIsGivenBetweenASnapshotAndTheNextCertificate(t *testing.T) {
 	entry := w.log.Entries[index]
 	server := api.New(api.Config{
 		Replica: n.Replica, Voter: answered{outcome: voter.Outcome{Index: index, Leaf: entry.Leaf()}},
-		Budget: budget.ForNode(logtest.Must(budget.HostLimits())),
+		Budget: budget.ForNode(logtest.Must(budget.HostLimits())), ServeOutdated: true, // The test's log is under rules 1.
 	})
 	ctx := pki.WithIdentity(t.Context(), pki.Identity{Name: entry.Submitter, Roles: pki.Client})
 	request := &tallyv1.SubmitRequest{Command: &tallyv1.Command{Id: entry.ID.String(), Opaque: true}}

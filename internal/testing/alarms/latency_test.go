@@ -15,10 +15,12 @@ import (
 
 func TestSlowCommandsNameTheirStage(t *testing.T) {
 	testkit.Slow(t)
-	mustNameASlowDisk(t, testcluster.Options{NoNotaries: true}, testing.TB.Errorf)
+	for name, options := range map[string]testcluster.Options{"with notaries": {}, "without": {NoNotaries: true}} {
+		t.Run(name, func(t *testing.T) { mustNameASlowDisk(t, options) })
+	}
 }
 
-func mustNameASlowDisk(t *testing.T, options testcluster.Options, fail func(testing.TB, string, ...any)) {
+func mustNameASlowDisk(t *testing.T, options testcluster.Options) {
 	c, a := hostVoterOf(t, options)
 	c.Voters[2].Stop() // so that every command needs the slow disk
 	a.disk.Set(func(op, _ string) error {
@@ -31,7 +33,7 @@ func mustNameASlowDisk(t *testing.T, options testcluster.Options, fail func(test
 	c.AwaitAnyAlarm("commands_slow")
 	// The other voter sees that disk as a wait for agreement.
 	if out := c.Run("status").Stdout; !regexp.MustCompile(`ALARM commands_slow .* largest stage is (sync|agreement)`).MatchString(out) {
-		fail(t, "the status is:\n%s", out)
+		t.Errorf("the status is:\n%s", out)
 	}
 	a.disk.Set(nil)
 	c.Voters[2].Start()
