@@ -75,7 +75,7 @@ func (r *Record) reference() ledger.Reference {
 
 func (r *Record) booked(owner, text string) error {
 	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
-	if err != nil || result.Code != ledger.OK || r.Entry.Kind != verify.KindCommand || r.reference().Text != text || verify.Owner(r.Entry.Submitter) != owner {
+	if err != nil || result.Code != ledger.OK || r.Entry.Kind != verify.KindCommand || r.reference().Text != text || ledger.SenderOf(r.Entry) != owner {
 		return fmt.Errorf("entry %d did not book the reference %q", r.Index, text)
 	}
 	return nil
@@ -85,5 +85,5 @@ func (r *Record) booked(owner, text string) error {
 func (m Movement) Payment() (ledger.Payment, bool) {
 	command, reference := ledger.Unwrap(m.Step.Command)
 	t, isTransfer := command.(ledger.Transfer)
-	return ledger.Payment{Submitter: verify.Owner(m.Entry.Submitter), Reference: reference, From: t.From, To: t.To, Amount: t.Amount}, isTransfer && reference.Text != ""
+	return ledger.Payment{Submitter: ledger.SenderOf(m.Entry), Reference: reference, From: t.From, To: t.To, Amount: t.Amount}, isTransfer && reference.Text != ""
 }

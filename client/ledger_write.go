@@ -44,6 +44,7 @@ type Booking struct {
 }
 
 // Book submits a command of the ledger under a new id, and waits until two voters agree on its outcome. A refusal is no error: see Outcome.Code.
+// [ledger.Waiting] is no refusal: that command is booked if its approver approves it.
 //
 // After [ErrUnknown], call [Client.BookAs] with the Booking's ID. A [ledger.Referenced] command is booked at most once under
 // any ids, and its refusal also ends every try that was made before. To try a refused reference again, set

@@ -54,6 +54,9 @@ func (b *book) postExtras(a *account, change int64) {
 	r.setI64(extrasHeldAt, a.held)
 	r.setI64(extrasCreditAt, a.credit)
 	r[extrasStatusAt] = a.status
+	if a.hasRule {
+		r[extrasRuleAt] = 1
+	}
 	b.post(a, change)
 }
 
@@ -78,6 +81,8 @@ func (b *book) setLimit(submitter string, l Limit) Code {
 		return code
 	case !a.holds(l.Asset):
 		return WrongAsset
+	case l.Credit > a.credit && b.checkConsent(b.assetRules[a.asset], l.Credit) != OK: // Credit is new money too.
+		return NeedsApproval
 	}
 	a.credit = l.Credit
 	b.postExtras(&a, 0)

@@ -30,7 +30,7 @@ func SightOf(e verify.Entry, owner string) Sight {
 	switch {
 	case e.Kind != verify.KindCommand:
 		return Expiry
-	case verify.Owner(e.Submitter) != owner && IsLegs(e.Command):
+	case SenderOf(e) != owner && IsLegs(e.Command):
 		return Withheld
 	}
 	return Shown

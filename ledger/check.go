@@ -127,12 +127,14 @@ func (l Legs) check() error {
 	return nil
 }
 
-func (h Hold) check() error {
-	if h.Timeout < time.Millisecond || h.Timeout > MaxTimeout {
-		return fmt.Errorf("a hold needs a timeout from 1 ms to %d days, not %v", MaxTimeout/day, h.Timeout)
+func checkTimeout(what string, timeout time.Duration) error {
+	if timeout < time.Millisecond || timeout > MaxTimeout {
+		return fmt.Errorf("%s needs a timeout from 1 ms to %d days, not %v", what, MaxTimeout/day, timeout)
 	}
-	return h.transfer().check()
+	return nil
 }
+
+func (h Hold) check() error { return cmp.Or(checkTimeout("a hold", h.Timeout), h.transfer().check()) }
 
 func (h HoldID) check() error {
 	switch {

@@ -1,10 +1,11 @@
 package ledger
 
 const (
-	mandateWidth     = 128
-	mandateLeftAt    = 0
-	mandateAccountAt = 8
-	mandateNameAt    = 12
+	mandateWidth      = 128
+	mandateLeftAt     = 0
+	mandateAccountAt  = 8
+	mandateNameAt     = 12
+	mandateApprovedAt = 80
 )
 
 type mandateKey struct {
@@ -27,6 +28,8 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		return WrongAsset
 	case m.Limit > 0 && !given && b.atBound(submitter, boundMandates):
 		return Full
+	case b.checkDebitConsent(&a, noSlot, m.Limit) != OK:
+		return NeedsApproval
 	}
 	if given {
 		if b.version >= 4 {
@@ -42,6 +45,7 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		r.setI64(mandateLeftAt, m.Limit)
 		r.setSlot(mandateAccountAt, a.at)
 		r.setText(mandateNameAt, m.Name)
+		r[mandateApprovedAt] = b.approvedByte(&a, noSlot)
 		b.mandateSlots[key] = at
 		b.count(b.name(submitter), boundMandates, 1)
 		if b.version >= 4 {

@@ -30,7 +30,7 @@ func (b *book) open(submitter string, o Open) (result Result) {
 			return Result{Code: NoAccount}
 		}
 		mandate, code := b.authorize(submitter, &from)
-		code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, "", ""), b.checkDebit(&from, mandate, total))
+		code = cmp.Or(code, checkRoute(&from, &account{terms: &t}, "", ""), b.checkDebit(&from, mandate, total), b.checkDebitConsent(&from, mandate, total))
 		if code != OK {
 			return Result{Code: code}
 		}

@@ -64,7 +64,7 @@ func (b *book) payBack(submitter string, r Return) Code {
 	case r.Amount > p.Amount-returned:
 		return OverLimit
 	}
-	if code := cmp.Or(checkRoute(&payee, &payer, "", r.Asset), b.checkDebit(&payee, noSlot, r.Amount), b.checkCredit(&payer, r.Amount)); code != OK {
+	if code := cmp.Or(checkRoute(&payee, &payer, "", r.Asset), b.checkDebit(&payee, noSlot, r.Amount), b.checkCredit(&payer, r.Amount), b.checkDebitConsent(&payee, noSlot, r.Amount)); code != OK {
 		return code
 	}
 	if !inWindow { // A run never changes, so the payment comes back, and leaves again with its new total.

@@ -56,6 +56,7 @@ const (
 	extrasHeldAt   = 16
 	extrasCreditAt = 24
 	extrasStatusAt = 32
+	extrasRuleAt   = 33
 
 	gapWidth  = 32
 	gapLastAt = 16
@@ -76,6 +77,7 @@ func readTerms(r row) terms {
 type extras struct {
 	held, credit int64
 	status       byte
+	hasRule      bool // it has, or has had, an approver of its own
 }
 
 const (
@@ -85,7 +87,7 @@ const (
 )
 
 func readExtras(r row) extras {
-	return extras{held: r.i64(extrasHeldAt), credit: r.i64(extrasCreditAt), status: r[extrasStatusAt]}
+	return extras{held: r.i64(extrasHeldAt), credit: r.i64(extrasCreditAt), status: r[extrasStatusAt], hasRule: r[extrasRuleAt] != 0}
 }
 
 // Account is the state of one account.

@@ -70,6 +70,8 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 			{"alice", `"legs": {"transfers": [{"from": 2, "to": 3, "amount": 7, "payee": "bob"}, {"from": 3, "to": 2, "amount": 9}]}, ` + named("l1")},
 			{"alice", `"legs": {"transfers": [{"from": 2, "to": 3, "amount": 7}, {"from": 10, "to": 11, "amount": 9, "asset": "EUR"}]}, ` + named("l2")},
 			{"alice", `"mandate": {"account": 10, "name": "bob", "limit": 0, "asset": "EUR"}, ` + named("m2")},
+			{"bob", `"approver": {"account": 3}`},
+			{"bob", `"approver": {"account": 3, "name": "alice", "threshold": 0, "timeout": "24h"}`},
 			{"alice", `"opaque": "end of day"`},
 			{"alice", `"begin_run": {"batch": "wages", "run": 7, "file": "AAECAwQFBgcICQoLDA0ODw==", "lines": 2, "waived": 3, "compared": 4, "asked": 5}`},
 			{"alice", `"run_line": {"run": 7, "turn": 1, "place": 2}, "transfer": {"from": 2, "to": 3, "amount": 1234}, ` + named("w1")},
@@ -89,8 +91,8 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 			message := sent.ProtoReflect()
 			delete(unsent, string(message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")).Name()))
 		}
-		// Only earlier versions take the first, only tally upgrade finish sends the last, and the other is no command of its own.
-		if want := "map[begin_file:true command:true spend:true]"; fmt.Sprint(unsent) != want {
+		// Only earlier versions take begin_file, and only tally upgrade finish sends spend. The test of approvals sends reject.
+		if want := "map[begin_file:true command:true reject:true spend:true]"; fmt.Sprint(unsent) != want {
 			t.Errorf("these commands were not tried: %v", unsent)
 		}
 	})
@@ -148,6 +150,10 @@ func TestACommandThatCouldNeverBeBookedIsNotSent(t *testing.T) {
 		`"open": {"account": 9, "from": 2}`,
 		fmt.Sprintf(`"open": {"account": %d, "count": 2}`, uint64(math.MaxUint64)),
 		`"freeze": {}`,
+		`"approver": {"account": 2, "name": "bob", "timeout": "1h"}`,
+		`"approver": {"account": 2, "threshold": 5, "timeout": "1h"}`,
+		`"approve": {"entry": 5, "submitter": "bob"}, "freeze": {"account": 2}`,
+		`"reject": {}`,
 		`"define": {"asset": "EUR", "decimals": 258}`,
 		`"reserve": {"first": 18446744073709551615, "last": 1}`,
 		`"begin_run": {"batch": "b", "run": 1, "file": "AAEC"}`,

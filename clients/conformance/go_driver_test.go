@@ -72,6 +72,8 @@ func (d *goDriver) serve(r request) answer {
 		}
 		r.Memo = fields.GetMemo()
 		return c.book(ctx, r, command)
+	case "approve":
+		return c.approve(ctx, r)
 	case "history":
 		return c.history(ctx, r)
 	case "balance":
@@ -177,6 +179,8 @@ func (c goClient) book(ctx context.Context, r request, command ledger.Command) a
 		return failed(err)
 	case code == ledger.Duplicate:
 		return answer{Index: booking.Outcome.Entry, Duplicate: true}
+	case code == ledger.Waiting:
+		return answer{Error: waiting, Index: booking.Outcome.Entry}
 	case code == ledger.TooOld:
 		return answer{Error: unknown, Message: code.String()}
 	case code != ledger.OK:
@@ -244,7 +248,24 @@ func describe(account uint64, m client.Movement) movement {
 	if m.Counterparty != nil {
 		counterparty = strconv.FormatUint(*m.Counterparty, 10)
 	}
-	return movement{account, m.Time.UnixMilli(), m.Step.Change, m.Balance, m.Held, m.Hidden, m.Entry.Submitter, reference.Text, counterparty, string(m.Entry.Attachment)}
+	approval, _ := m.Step.Command.(ledger.Approve)
+	return movement{account, m.Time.UnixMilli(), m.Step.Change, m.Balance, m.Held, m.Hidden, m.Entry.Submitter, reference.Text, counterparty, string(m.Entry.Attachment), approval.Submitter}
+}
+
+func (c goClient) approve(ctx context.Context, r request) (a answer) {
+	list, _, err := c.Approvals(ctx, 0, client.Freshness{Barrier: true})
+	if err != nil {
+		return failed(err)
+	}
+	var listed strings.Builder
+	for _, w := range list {
+		fmt.Fprintf(&listed, "%d %s %s %d;", w.Entry, w.Approval.Submitter, w.Approver, w.Expires.UnixMilli())
+		if r.Memo = w.Memo; w.Entry == r.Index {
+			a = c.book(ctx, r, w.Approval)
+		}
+	}
+	a.Text = listed.String()
+	return a
 }
 
 func (c goClient) history(ctx context.Context, r request) (a answer) {

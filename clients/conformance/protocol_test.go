@@ -64,6 +64,7 @@ type check struct {
 // The kinds of error.
 const (
 	refused    = "refused"
+	waiting    = "waiting"
 	retry      = "retry"
 	unknown    = "unknown"
 	unverified = "unverified"
@@ -111,4 +112,5 @@ type movement struct {
 	Reference    string `json:"reference"`
 	Counterparty string `json:"counterparty"`
 	Memo         string `json:"memo"`
+	Requester    string `json:"requester"`
 }

@@ -140,6 +140,9 @@ func (r reading) record(index uint64) (store.Record, error) {
 	if shown, err := r.inOwnHistory(record); shown || err != nil {
 		return record, err
 	}
+	if shown, err := r.isPartyToApproval(index, record); shown || err != nil {
+		return record, err
+	}
 	return record, connect.Errorf(connect.CodePermissionDenied, "%q did not submit that entry, and lacks the reader role", r.caller.Name)
 }
 

@@ -35,6 +35,7 @@ var allowed = map[string]pki.Roles{
 	"LedgerService/Execute": pki.Client, "LedgerService/Open": pki.Client, "LedgerService/Transfer": pki.Client,
 	"LogService/Submit": pki.Client, "LogService/SubmitStream": pki.Client,
 	"LedgerService/GetBalance": readers, "LedgerService/GetHistory": readers, "LedgerService/SeekHistory": readers, "LedgerService/FindTime": readers,
+	"LedgerService/ListApprovals": readers,
 	"LedgerService/Follow":        readers,
 	"LedgerService/CheckBranch":   pki.OfOwner,
 	"LedgerService/FindReference": readers, "LedgerService/GetHold": readers, "LedgerService/GetMandate": readers, "LedgerService/GetAsset": readers, "LedgerService/ListAccounts": readers,

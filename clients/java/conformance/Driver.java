@@ -35,6 +35,8 @@ import tally.client.Tally;
 import tally.client.TallyException;
 import tally.client.UnknownOutcomeException;
 import tally.client.UnverifiedException;
+import tally.client.Waiting;
+import tally.client.WaitingException;
 import tally.v1.LedgerCommandOuterClass.LedgerCommand;
 import tally.verify.ProofException;
 
@@ -62,6 +64,8 @@ public final class Driver {
       return run(r);
     } catch (RefusedException e) {
       return Map.of("error", "refused", "code", e.code(), "index", e.receipt().map(Receipt::index).orElse(0L), "message", e.toString());
+    } catch (WaitingException e) {
+      return Map.of("error", "waiting", "index", e.entry(), "message", e.toString());
     } catch (RetryableException e) {
       return Map.of("error", "retry", "message", e.toString());
     } catch (UnknownOutcomeException e) {
@@ -87,6 +91,14 @@ public final class Driver {
         Receipt receipt = r.text("op").equals("pay") ? ((Tally) handle).pay(payment(r), id)
             : ((Tally) handle).execute(LedgerCommand.parseFrom(r.bytes("command")), id);
         return Map.of("index", receipt.index(), "duplicate", receipt.duplicate(), "text", r.has("file") ? receipt.toJson() : "");
+      case "approve":
+        StringBuilder listed = new StringBuilder();
+        long booked = 0;
+        for (Waiting w : ((Tally) handle).approvals()) {
+          listed.append(w.entry() + " " + w.submitter() + " " + w.approver() + " " + w.expires().toEpochMilli() + ";");
+          booked = w.entry() == r.number("index") ? ((Tally) handle).approve(w).index() : booked;
+        }
+        return Map.of("index", booked, "text", listed.toString());
       case "balance":
         Balance b = balance((Tally) handle, r);
         return Map.of("index", b.verifiedIndex(), "account", Map.of("number", Long.toUnsignedString(b.account()), "owner", b.owner(),
@@ -129,9 +141,11 @@ public final class Driver {
   }
 
   private static Map<String, Object> describe(Movement m) {
-    return Map.of("account", Long.toUnsignedString(m.account()), "time_ms", m.time().toEpochMilli(), "change", m.change(),
-        "balance", m.balance(), "held", m.held(), "hidden", m.hidden(), "submitter", m.submitter(), "reference", m.reference(),
-        "counterparty", m.counterparty().isPresent() ? Long.toUnsignedString(m.counterparty().getAsLong()) : "", "memo", m.memo());
+    Map<String, Object> fields = new HashMap<>(Map.of("account", Long.toUnsignedString(m.account()), "time_ms", m.time().toEpochMilli(),
+        "change", m.change(), "balance", m.balance(), "held", m.held(), "hidden", m.hidden(), "submitter", m.submitter(), "reference", m.reference(),
+        "counterparty", m.counterparty().isPresent() ? Long.toUnsignedString(m.counterparty().getAsLong()) : "", "memo", m.memo()));
+    fields.put("requester", m.requester());
+    return fields;
   }
 
   private static int[] load(Tally tally, Request r) throws InterruptedException {

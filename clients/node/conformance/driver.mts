@@ -2,7 +2,7 @@
 import { createInterface } from 'node:readline';
 import { setImmediate as turn, setTimeout as sleep } from 'node:timers/promises';
 import { fromBinary, toJson } from '@bufbuild/protobuf';
-import { type Command, type Movement, type Payment, type Posting, RefusedError, RetryableError, Tally, UnknownOutcomeError, UnverifiedError } from 'tally-client';
+import { type Command, type Movement, type Payment, type Posting, RefusedError, RetryableError, Tally, UnknownOutcomeError, UnverifiedError, WaitingError } from 'tally-client';
 import { EntrySchema, StateProofSchema } from 'tally-client/v1/common';
 import { LedgerCommandSchema } from 'tally-client/v1/ledger_command';
 import { BarrierResponseSchema, SubmitResponseSchema, TailResponseSchema } from 'tally-client/v1/log';
@@ -90,6 +90,11 @@ async function run(r: Request): Promise<object> {
       const receipt = await (r.op === 'pay' ? tally.pay({ ...payment(r), id: r.under }) : tally.execute({ ...command, id: r.under }));
       return { index: receipt.index, duplicate: receipt.duplicate, text: r.file && receipt.toFile() };
     }
+    case 'approve': {
+      const waiting = await tally.approvals();
+      const receipt = r.index ? await tally.approve(waiting.find(({ entry }) => entry === big(r.index))!) : undefined;
+      return { index: receipt?.index, text: waiting.map((w) => `${w.entry} ${w.submitter} ${w.approver} ${w.expires.getTime()};`).join('') };
+    }
     case 'balance': {
       const found = await tally.balance(big(r.account), { minIndex: big(r.min_index) || undefined });
       return { index: found.verifiedIndex, account: { ...found, number: found.account, last: found.lastIndex }, text: found.branch };
@@ -122,7 +127,7 @@ async function run(r: Request): Promise<object> {
 
 function kindOf(error: unknown, { op }: Request): string {
   if (op === 'check') return error instanceof ProofError ? 'unverified' : 'bug';
-  const kinds = { refused: RefusedError, retry: RetryableError, unknown: UnknownOutcomeError, unverified: UnverifiedError, invalid: RangeError };
+  const kinds = { refused: RefusedError, waiting: WaitingError, retry: RetryableError, unknown: UnknownOutcomeError, unverified: UnverifiedError, invalid: RangeError };
   return Object.entries(kinds).find(([, type]) => error instanceof type)?.[0] ?? (op === 'connect' ? 'invalid' : 'bug');
 }
 
@@ -131,7 +136,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   void run(r)
     .catch((error: unknown) => {
       const [code, text] = [error instanceof RefusedError ? error.code : '', error instanceof UnknownOutcomeError ? error.id : ''];
-      return { error: kindOf(error, r), code, text, index: error instanceof RefusedError ? error.receipt?.index : undefined, message: String(error) };
+      return { error: kindOf(error, r), code, text, index: error instanceof RefusedError ? error.receipt?.index : (error as WaitingError).entry, message: String(error) };
     })
     .then((answer) => console.log(JSON.stringify({ ...answer, id: r.id }, (_, value: unknown) => (typeof value === 'bigint' ? `${value}` : value))));
 }

@@ -1,6 +1,7 @@
+import { type Waiting, readApprovals } from './approvals.js';
 import { type Asset, readAsset } from './asset.js';
 import { Call } from './call.js';
-import { type Command, encodeCommand } from './commands.js';
+import { type Command, encodeCommand, readFields } from './commands.js';
 import { Dialer } from './dialer.js';
 import { RefusedError, messageOf } from './errors.js';
 import { Follower } from './follower.js';
@@ -39,7 +40,7 @@ export class Tally {
 
   /**
    * Books a payment, or finds that it was booked before. Payments that are under way together may be booked in any order.
-   * It fails with RefusedError, with RetryableError if the payment was never sent, or with UnknownOutcomeError.
+   * It fails with RefusedError, with WaitingError, with RetryableError if the payment was never sent, or with UnknownOutcomeError.
    */
   pay(payment: Payment): Promise<Receipt> {
     return this.#send(() => encodePayment(payment));
@@ -47,7 +48,20 @@ export class Tally {
 
   /** Books any command of the ledger. It ends as pay does. */
   execute(command: Command): Promise<Receipt> {
-    return this.#send(() => encodeCommand(command));
+    return this.#send(() => encodeCommand(readFields(command)));
+  }
+
+  /** Lists the commands that wait and that you have sent or may approve, oldest first, on the word of two voters. */
+  async approvals(): Promise<Waiting[]> {
+    const read = (start: bigint): ReturnType<typeof readApprovals> => this.#nodes.askTwoVoters(this.#timeout, (node) => readApprovals(node, start));
+    const pages = [await read(0n)];
+    for (let { next } = pages[0]; next; { next } = pages[pages.length - 1]) pages.push(await read(next));
+    return pages.flatMap(({ page }) => page);
+  }
+
+  /** Books exactly that command. It ends as pay does. To reject it, execute { reject: { entry } }. */
+  approve({ command }: Waiting, id = ''): Promise<Receipt> {
+    return this.#send(() => encodeCommand({ ...command, id }));
   }
 
   #send(encode: () => Encoded): Promise<Receipt> {

@@ -7,7 +7,7 @@ import { base64, i64, text, u32, u64, u8 } from './verify/wire.js';
 
 export const [OPEN, LEGS, HOLD, POST, VOID, MANDATE, RETURN, LIMIT, FREEZE, CLOSE, RESERVE, NOTE] = [1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13];
 export const [BEGIN_RUN, RUN_LINE, CLOSE_BATCH, POST_OF_PLACER, VOID_OF_PLACER, BEGIN_MARKED_RUN] = [17, 18, 19, 20, 21, 22];
-export const [DEFINE, OPEN_TO_BE_INVITED] = [25, 26];
+export const [DEFINE, OPEN_TO_BE_INVITED, APPROVER, APPROVE, REJECT] = [25, 26, 28, 29, 30];
 const [MAX_OPEN, MAX_LEGS, MAX_DECIMALS, MAX_TIMEOUT, DIGEST] = [100_000, 10_000, 18, 366 * 86_400_000, 16];
 const UNITS: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
 const SPAN = /(\d+(?:\.\d+)?)(ms|s|m|h)/g;
@@ -23,7 +23,7 @@ type Fields<T> = T extends (infer E)[] ? Fields<E>[]
 type Kinds = { [K in LedgerCommand['kind'] as K['case'] & string]?: Fields<K['value']> };
 
 /** A command of the ledger, with one kind such as hold or legs. The fields are those of docs/ledger.md, in camel case. */
-export type Command = Kinds & Pick<Fields<LedgerCommand>, 'reference' | 'memo' | 'after' | 'runLine'> & { id?: string | undefined };
+export type Command = Kinds & Pick<Fields<LedgerCommand>, 'reference' | 'memo' | 'after' | 'runLine' | 'approve'> & { id?: string | undefined };
 
 /** Refuses a number where a bigint belongs, since it may have been rounded. */
 function plain(name: string, value: unknown): JsonValue {
@@ -119,6 +119,13 @@ function operation({ case: kind, value: m }: LedgerCommand['kind']): Uint8Array[
     case 'define':
       p.check(need('decimals', m.decimals) <= MAX_DECIMALS, 'an asset has at most 18 decimals');
       return [u8(DEFINE), p.assetText(m.asset), u8(m.decimals!)];
+    case 'approver': {
+      const removes = !m.name && m.threshold === undefined && !m.timeout;
+      const rule = removes ? [Buffer.alloc(20)] : [p.nameText('the approver', m.name), amountOf('threshold', m.threshold, 0n), timeout(m.timeout)];
+      return [u8(APPROVER), accountOf(m), ...rule];
+    }
+    case 'reject':
+      return [u8(REJECT), u64(need('entry', m.entry))];
     case 'opaque':
       return [u8(NOTE), text(m)];
     case 'beginRun': {
@@ -132,7 +139,7 @@ function operation({ case: kind, value: m }: LedgerCommand['kind']): Uint8Array[
   }
 }
 
-function read(command: Command): LedgerCommand {
+export function readFields(command: Command): LedgerCommand {
   const json = plain('the command', command);
   try {
     return fromJson(LedgerCommandSchema, json);
@@ -141,13 +148,17 @@ function read(command: Command): LedgerCommand {
   }
 }
 
-export function encodeCommand(command: Command): p.Encoded {
-  const { kind, reference, after, line, runLine, memo, id } = read(command);
+export function encodeCommand({ kind, reference, after, line, runLine, approve, memo, id }: LedgerCommand): p.Encoded {
   const [body, name] = [operation(kind), kind.case ?? ''];
   p.check(!line, 'only entries of earlier versions have a line');
   p.check(reference ?? !REPEATABLE.includes(name), `${name} needs a reference, so that it is safe to send again`);
   p.check(!after || (reference && !runLine), 'after needs a reference, and a line of a batch has none');
   p.check(!['beginRun', 'closeBatch'].includes(name) || !(reference ?? runLine), `${name} takes no reference and is no line`);
   const turn = runLine ? [u8(RUN_LINE), u64(runLine.run), u32(runLine.turn), u32(runLine.place)] : [];
-  return p.encoded([...turn, ...(reference ? p.referenced(reference.text, date(reference.date), after) : []), ...body], memo, id || undefined);
+  const named = reference ? p.referenced(reference.text, date(reference.date), after) : [];
+  if (approve) {
+    p.check(reference && !after && !runLine, 'approve needs a reference, names no refusal and is no line');
+    named.splice(0, 1, u8(APPROVE), u64(need('entry', approve.entry)), p.nameText('the submitter', approve.submitter));
+  }
+  return p.encoded([...turn, ...named, ...body], memo, id || undefined);
 }

@@ -16,6 +16,14 @@ export class RefusedError extends TallyError {
   }
 }
 
+/** The command has moved nothing yet, and is booked if its approver approves it. To learn its outcome, send it again unchanged. */
+export class WaitingError extends TallyError {
+  /** @param entry where it began to wait */
+  constructor(readonly entry: bigint) {
+    super(`the command waits for its approver in entry ${entry}`);
+  }
+}
+
 /** This call has changed nothing: the payment was never sent, or no node could answer the read. Try again after a pause. */
 export class RetryableError extends TallyError {}
 

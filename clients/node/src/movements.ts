@@ -1,5 +1,5 @@
 // Describes proved lines, from the bytes of the commands that made them.
-import { HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER } from './commands.js';
+import { APPROVE, HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER } from './commands.js';
 import { IN_ASSETS, REFERENCED, RETRY, TRANSFER } from './payment.js';
 import type { Entry } from './tally/v1/common_pb.js';
 import type { Line } from './tally/v1/proof_pb.js';
@@ -22,6 +22,8 @@ export interface Movement {
   /** It is another owner's legs, or the expiry of holds, and the later fields are empty. */
   readonly hidden: boolean;
   readonly submitter: string;
+  /** The owner whose command this is, if the submitter has only approved it. */
+  readonly requester?: string;
   readonly reference: string;
   /** The account on the other side, if there is just one. */
   readonly counterparty?: bigint;
@@ -46,12 +48,14 @@ export function movement(account: bigint, index: bigint, timeMs: bigint, { chang
   const { submitter, command, attachment, result } = entry;
   const d = new Decoder(command, 1);
   let [operation, reference] = [d.u8(), ''];
+  const requester = operation === APPROVE ? d.skip(8).text() : undefined;
+  if (operation === APPROVE) operation = REFERENCED;
   if (operation in LINE_HEADS) operation = d.skip(LINE_HEADS[operation]).u8();
   if (operation === REFERENCED || operation === RETRY) [reference, operation] = [d.skip(operation === RETRY ? 8 : 0).text(), d.skip(8).u8()];
   if (operation === IN_ASSETS) operation = d.u8();
   const counterparty = counterpartyOf(account, operation, d, result);
   // The copy lets go of the answer that the attachment lies in.
-  return { ...proved, hidden: false, submitter, reference, counterparty, attachment: new Uint8Array(attachment), memo: view(attachment).toString() };
+  return { ...proved, hidden: false, submitter, requester, reference, counterparty, attachment: new Uint8Array(attachment), memo: view(attachment).toString() };
 }
 
 function counterpartyOf(account: bigint, operation: number, d: Decoder, result: Uint8Array): bigint | undefined {

@@ -1,4 +1,4 @@
-import { RefusedError, UnknownOutcomeError } from './errors.js';
+import { RefusedError, UnknownOutcomeError, WaitingError } from './errors.js';
 import { Kind } from './tally/v1/common_pb.js';
 import type { Command } from './tally/v1/submit_pb.js';
 import { type Certificate, noteOf } from './verify/certificate.js';
@@ -9,6 +9,7 @@ import { Decoder, HASH, base64 } from './verify/wire.js';
 const CODES = ['ok', 'malformed', 'invalid', 'denied', 'no_account', 'exists', 'overdraft', 'overflow', 'full', 'duplicate'].concat(
   ['reference_reused', 'too_old', 'wrong_asset', 'wrong_payee', 'frozen', 'closed', 'reserved', 'no_hold', 'over_limit'],
   ['no_payment', 'not_empty', 'out_of_turn', 'overlap', 'batch_changed', 'displaced', 'no_batch', 'unknown_owner'],
+  ['waiting', 'needs_approval', 'not_waiting'],
 );
 
 /** A command with the checked proof that it is in the log. */
@@ -68,6 +69,8 @@ export function conclude(entry: SavedEntry, result: Uint8Array): Receipt {
       throw new UnknownOutcomeError(`entry ${entry.index} is saved, but its code is new to this client`, entry.command.id);
     case 'too_old':
       throw new UnknownOutcomeError("too_old: the ledger has forgotten references of that date; look for it in the account's movements", entry.command.id);
+    case 'waiting':
+      throw new WaitingError(first());
     case 'reference_reused':
       throw new RefusedError(code, `entry ${first()} booked something else under this reference`, new Receipt(entry, result));
     default: {

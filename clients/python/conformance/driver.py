@@ -24,6 +24,7 @@ from tally.verify.wire import ProofError, to_base64
 
 KINDS: dict[type[Exception], str] = {
     tally.RefusedError: "refused",
+    tally.WaitingError: "waiting",
     tally.RetryableError: "retry",
     tally.UnknownOutcomeError: "unknown",
     tally.UnverifiedError: "unverified",
@@ -100,7 +101,9 @@ def exact(**fields: Any) -> dict[str, Any]:
 
 def describe(m: tally.Movement) -> dict[str, Any]:
     line = exact(account=m.account, time_ms=round(m.time.timestamp() * 1000), change=m.change, balance=m.balance, held=m.held)
-    return line | exact(hidden=m.hidden, submitter=m.submitter, reference=m.reference, counterparty=m.counterparty, memo=m.memo)
+    return line | exact(
+        hidden=m.hidden, submitter=m.submitter, requester=m.requester, reference=m.reference, counterparty=m.counterparty, memo=m.memo
+    )
 
 
 async def load(client: tally.Tally, r: Request) -> list[int]:
@@ -136,6 +139,11 @@ async def run(r: Request) -> dict[str, Any]:
             else:
                 receipt = await handle.execute(MessageToDict(LedgerCommand.FromString(r.raw("command"))), id=id)
             return exact(index=receipt.index, duplicate=receipt.duplicate, text=receipt.to_json() if r["file"] else "")
+        case "approve":
+            waiting = {w.entry: w for w in await handle.approvals()}
+            receipt = await handle.approve(waiting[r.number("index")]) if r["index"] else None
+            listed = (f"{w.entry} {w.submitter} {w.approver} {round(w.expires.timestamp() * 1000)};" for w in waiting.values())
+            return exact(index=receipt.index if receipt else 0, text="".join(listed))
         case "balance":
             b = await handle.balance(r.number("account"), min_index=r.number("min_index") or None)
             account = exact(number=b.account, owner=b.owner, asset=b.asset, balance=b.balance, held=b.held, credit=b.credit)
@@ -170,6 +178,8 @@ async def serve(r: Request) -> None:
         answer = {"error": kind, "code": getattr(error, "code", ""), "text": getattr(error, "id", None), "message": repr(error)}
         if isinstance(error, tally.RefusedError) and error.receipt:
             answer["index"] = str(error.receipt.index)
+        if isinstance(error, tally.WaitingError):
+            answer["index"] = str(error.entry)
     print(json.dumps(answer | {"id": r["id"]}), flush=True)
 
 

@@ -22,6 +22,12 @@ func Read(m *tallyv1.LedgerCommand) (ledger.Command, error) {
 	} else if m.GetAfter() != 0 {
 		r.fail(errors.New(`"after" names the refusal of a reference, and needs "reference"`))
 	}
+	if approval := m.GetApprove(); approval != nil {
+		referenced, is := c.(ledger.Referenced)
+		if c = (ledger.Approve{Entry: need(&r, "entry", approval.Entry), Submitter: approval.GetSubmitter(), Command: referenced}); !is {
+			r.fail(errors.New(`"approve" needs the "reference" of the command that waits`))
+		}
+	}
 	if r.err == nil {
 		r.err = ledger.Check(c)
 	}
@@ -48,7 +54,7 @@ func Encode(m *tallyv1.LedgerCommand) ([]byte, error) {
 	switch raw := m.GetCommand(); {
 	case err != nil:
 		return nil, err
-	case raw != nil && m.GetReference() == nil && m.GetLine() == nil && m.GetRunLine() == nil:
+	case raw != nil && m.GetReference() == nil && m.GetLine() == nil && m.GetRunLine() == nil && m.GetApprove() == nil:
 		return raw, nil
 	}
 	return c.Encode(), nil
@@ -113,6 +119,10 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		return ledger.Define{Asset: k.Define.GetAsset(), Decimals: uint8(min(need(r, "decimals", k.Define.Decimals), 255))}
 	case *tallyv1.LedgerCommand_Spend:
 		return ledger.Spend{Owner: k.Spend.GetOwner(), Texts: k.Spend.GetTexts(), Last: k.Spend.GetLast()}
+	case *tallyv1.LedgerCommand_Approver:
+		return r.approver(k.Approver)
+	case *tallyv1.LedgerCommand_Reject:
+		return ledger.Reject{Entry: need(r, "entry", k.Reject.Entry)}
 	case *tallyv1.LedgerCommand_Opaque:
 		return ledger.Note(k.Opaque)
 	case *tallyv1.LedgerCommand_Command:
@@ -130,6 +140,14 @@ func (r *reader) open(m *tallyv1.OpenCommand) ledger.Open {
 		o.Amount, o.From = need(r, "amount", m.Amount), need(r, "from", m.From)
 	}
 	return o
+}
+
+func (r *reader) approver(m *tallyv1.ApproverCommand) ledger.Approver {
+	a := ledger.Approver{Account: need(r, "account", m.Account), Name: m.GetName()}
+	if a.Name != "" || m.Threshold != nil || m.GetTimeout() != "" {
+		a.Threshold, a.Timeout = need(r, "threshold", m.Threshold), r.timeout(m.GetTimeout())
+	}
+	return a
 }
 
 func (r *reader) transfer(m *tallyv1.TransferCommand) ledger.Transfer {

@@ -91,6 +91,17 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 			spend.Texts = append(spend.Texts, text(spent))
 		}
 		m.Kind = &tallyv1.LedgerCommand_Spend{Spend: spend}
+	case ledger.Approver:
+		approver := &tallyv1.ApproverCommand{Account: &c.Account, Name: text(c.Name)}
+		if c != (ledger.Approver{Account: c.Account}) {
+			approver.Threshold, approver.Timeout = &c.Threshold, c.Timeout.String()
+		}
+		m.Kind = &tallyv1.LedgerCommand_Approver{Approver: approver}
+	case ledger.Approve:
+		m = Write(c.Command)
+		m.Approve = &tallyv1.Approval{Entry: &c.Entry, Submitter: text(c.Submitter)}
+	case ledger.Reject:
+		m.Kind = &tallyv1.LedgerCommand_Reject{Reject: &tallyv1.RejectCommand{Entry: &c.Entry}}
 	case ledger.Note:
 		m.Kind = &tallyv1.LedgerCommand_Opaque{Opaque: text(string(c))}
 	case ledger.BeginFile:

@@ -59,7 +59,7 @@ func (x *Index) fill(d *Digest, index uint64, record store.Record, slab []byte) 
 	case d.sight == ledger.Expiry:
 		outcome.Result = nil
 	case d.sight == ledger.Withheld:
-		d.sender = verify.Owner(e.Submitter)
+		d.sender = ledger.SenderOf(e)
 	case len(e.Command) <= longestKept:
 		d.Thin = proofpb.AppendLinkedEntry(slab, e.Thin(), outcome.Result)
 		slab = d.Thin[len(d.Thin):]

@@ -227,6 +227,8 @@ func check(m *tallyv1.LedgerCommand) checked {
 	switch command.(type) {
 	case ledger.BeginRun, ledger.RunLine, ledger.CloseBatch, ledger.BeginFile, ledger.FileLine:
 		err = errors.New("it is what tally bulk itself sends around a file's lines; give the bare command")
+	case ledger.Approve:
+		err = errors.New("an approval cannot be a line of a file; send it with tally approve")
 	case ledger.Hold:
 		err = errors.New("a hold needs a reference, by which it is posted or voided")
 	}

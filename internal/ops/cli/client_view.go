@@ -98,6 +98,9 @@ func (v entryView) refused() bool { return !v.code.Booked() }
 
 // refusal is the error for an entry that the ledger did not book.
 func (v entryView) refusal() error {
+	if v.code == ledger.Waiting {
+		return v.waiting()
+	}
 	if v.code == ledger.TooOld {
 		return withExit(exitUnknown, fmt.Errorf("entry %d moved nothing, but an earlier one may have booked its command: %v (%s). "+
 			"Look in the account's history before you send it under another reference", v.Index, v.code, v.code.Meaning()))
@@ -123,7 +126,9 @@ func (v entryView) refusal() error {
 func (v entryView) mayLackOwner() bool {
 	command, _ := ledger.ParseCommand(v.Command)
 	open, plain := command.(ledger.Open)
-	return v.code == ledger.UnknownOwner || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
+	inner, _ := ledger.Unwrap(command)
+	_, namesApprover := inner.(ledger.Approver)
+	return v.code == ledger.UnknownOwner && !namesApprover || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
 }
 
 func (v entryView) ownerTrouble() string {

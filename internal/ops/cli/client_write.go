@@ -155,6 +155,8 @@ var errOnlyThisTry = errors.New("an earlier try whose outcome was unknown may st
 func (v entryView) howToRetry() error {
 	command, _ := ledger.ParseCommand(v.Command)
 	switch r, referenced := command.(ledger.Referenced); {
+	case v.code == ledger.Waiting, v.code == ledger.NotWaiting:
+		return nil
 	case !referenced, v.code == ledger.ReferenceReused, v.Outcome == "":
 		return errOnlyThisTry
 	case v.code == ledger.Malformed && r.After != 0:

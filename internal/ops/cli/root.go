@@ -160,7 +160,8 @@ func (a *app) rootCommand() *cobra.Command {
 
 Exit codes: 0 done, 1 failed, 2 bad command line, 3 unavailable (safe to retry),
 4 refused or not found, 5 outcome unknown (run it again with the same --id), 6 a check found a problem,
-7 not proved, 8 saved, but the output could not be written, 9 the whole batch was paid before.`,
+7 not proved, 8 saved, but the output could not be written, 9 the whole batch was paid before,
+10 it waits for an approver.`,
 		Example:       "  tally dev\n  tally status",
 		Version:       version.String(),
 		SilenceErrors: true,

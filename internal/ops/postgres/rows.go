@@ -27,8 +27,9 @@ type table struct {
 func (s stretch) tables() []table {
 	return []table{
 		{"accounts", []string{"account", "owner", "asset", "issuing", "opened"}, s.accountRows},
-		{"entries", []string{"entry", "time", "id", "submitter", "kind", "outcome", "reference", "summary", "memo", "attachment"}, s.entryRows},
+		{"entries", []string{"entry", "time", "id", "submitter", "approves", "requester", "kind", "outcome", "reference", "summary", "memo", "attachment"}, s.entryRows},
 		{"postings", []string{"entry", "time", "amount", "balance", "held", "leg", "account", "counterparty", "asset"}, s.postingRows},
+		{"approvers", []string{"entry", "account", "approver", "threshold"}, s.approverRows},
 	}
 }
 
@@ -41,10 +42,19 @@ func (s stretch) accountRows(yield func([]any) bool) {
 		}
 		for _, p := range e.Postings {
 			for n := uint64(0); p.Account == open.Account && n <= uint64(p.More); n++ {
-				if !yield([]any{number(p.Account + n), text(cmp.Or(open.Owner, verify.Owner(e.Entry.Submitter))), p.Asset, open.Issuing, int64(e.Index)}) {
+				if !yield([]any{number(p.Account + n), text(cmp.Or(open.Owner, ledger.SenderOf(e.Entry))), p.Asset, open.Issuing, int64(e.Index)}) {
 					return
 				}
 			}
+		}
+	}
+}
+
+func (s stretch) approverRows(yield func([]any) bool) {
+	for e := range s.entries {
+		plain, _ := ledger.Unwrap(e.Command)
+		if c, sets := plain.(ledger.Approver); sets && len(e.Postings) > 0 && !yield([]any{int64(e.Index), number(c.Account), text(c.Name), c.Threshold}) {
+			return
 		}
 	}
 }
@@ -62,8 +72,12 @@ func (s stretch) entryRows(yield func([]any) bool) {
 		default:
 			attachment = raw
 		}
+		var approves, requester any
+		if approval, is := e.Command.(ledger.Approve); is {
+			approves, requester = number(approval.Entry), text(approval.Submitter)
+		}
 		kind, outcome, summary := describe(e)
-		if !yield([]any{int64(e.Index), timeOrNull(e.Time), id, text(e.Entry.Submitter), kind, text(outcome), text(ledger.ReferenceOf(e.Command)), text(summary), memo, attachment}) {
+		if !yield([]any{int64(e.Index), timeOrNull(e.Time), id, text(e.Entry.Submitter), approves, requester, kind, text(outcome), text(ledger.ReferenceOf(e.Command)), text(summary), memo, attachment}) {
 			return
 		}
 	}

@@ -26,6 +26,8 @@ CREATE TABLE entries (
     time       timestamptz,
     id         uuid,
     submitter  text,
+    approves   numeric(20),
+    requester  text,
     kind       text NOT NULL,
     outcome    text,
     reference  text,
@@ -47,6 +49,13 @@ CREATE TABLE postings (
     PRIMARY KEY (account, entry, leg)
 );
 CREATE INDEX ON postings USING brin (entry, time) WITH (autosummarize);
+
+CREATE TABLE approvers (
+    entry     bigint PRIMARY KEY,
+    account   numeric(20) NOT NULL,
+    approver  text,
+    threshold bigint      NOT NULL
+);
 
 CREATE VIEW balances AS
 SELECT a.*, newest.balance, newest.held, newest.entry AS last_entry

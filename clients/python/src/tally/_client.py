@@ -1,11 +1,13 @@
 import asyncio
 import datetime
 from collections.abc import AsyncGenerator, Iterable, Mapping
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import Self
 
 from . import _reads
+from ._approvals import Waiting, read_approvals
 from ._asset import Asset, read_asset
 from ._call import Call
 from ._commands import encode_command, read_fields
@@ -62,7 +64,7 @@ class Tally:
 
         The ledger books an owner's reference once. A resend must have the same date. If a payee is given, it must own the target,
         and if an asset is, both accounts must hold it. To try a refused reference again, give the index of the refusal's receipt as after.
-        Raises RefusedError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling the call does not stop the payment.
+        Raises RefusedError, WaitingError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling it stops no payment.
         After an UnknownOutcomeError, give its id: all calls with one id and payment are one entry, with one outcome.
         """
         return await self._send(encode_payment(source, target, amount, reference, date, payee, asset, after), memo, id)
@@ -74,6 +76,18 @@ class Tally:
         """
         command = read_fields(fields)
         return await self._send(encode_command(command), command.memo, id or command.id or None)
+
+    async def approvals(self) -> list[Waiting]:
+        """Lists the commands that wait and that you have sent or may approve, oldest first, on the word of two voters."""
+        found, start = await self._nodes.ask_two_voters(self._timeout, partial(read_approvals, start=0))
+        while start:
+            page, start = await self._nodes.ask_two_voters(self._timeout, partial(read_approvals, start=start))
+            found += page
+        return found
+
+    async def approve(self, waiting: Waiting, *, id: str | None = None) -> Receipt:
+        """Books exactly that command. It ends as pay does. To reject it, execute {"reject": {"entry": waiting.entry}}."""
+        return await self._send(encode_command(waiting.command), waiting.command.memo, id)
 
     async def _send(self, command: bytes, memo: str, id: str | None) -> Receipt:
         identity = self._nodes.dialer.credentials.identity

@@ -28,7 +28,7 @@ from .verify.wire import i64, text, u8, u32, u64
 
 OPEN, LEGS, HOLD, POST, VOID, MANDATE, RETURN, LIMIT, FREEZE, CLOSE, RESERVE, NOTE = 1, *range(3, 14)
 RUN_LINE, CLOSE_BATCH, POST_OF_PLACER, VOID_OF_PLACER, DEFINE, OPEN_TO_BE_INVITED = 18, 19, 20, 21, 25, 26
-_BEGIN_RUN, _BEGIN_MARKED_RUN = 17, 22
+_BEGIN_RUN, _BEGIN_MARKED_RUN, _APPROVER, APPROVE, _REJECT = 17, 22, 28, 29, 30
 _MAX_OPEN, _MAX_LEGS, _MAX_DECIMALS, _MAX_TIMEOUT, _DIGEST = 100_000, 10_000, 18, 366 * 86_400_000, 16
 _UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}
 _SPAN = r"([0-9]+(?:\.[0-9]+)?)(ms|s|m|h)"
@@ -142,6 +142,12 @@ def _operation(kind: str | None, m: Any) -> bytes:
         case "define":
             _check(_need(m, "decimals") <= _MAX_DECIMALS, "an asset has at most 18 decimals")
             return u8(DEFINE) + asset_text(m.asset) + u8(m.decimals)
+        case "approver":
+            removes = not (m.name or m.HasField("threshold") or m.timeout)
+            rule = bytes(20) if removes else name_text("the approver", m.name) + _amount(m, "threshold", 0) + _timeout(m.timeout)
+            return u8(_APPROVER) + u64(_need(m, "account")) + rule
+        case "reject":
+            return u8(_REJECT) + u64(_need(m, "entry"))
         case "opaque":
             return u8(NOTE) + text(m)
         case "begin_run":
@@ -161,6 +167,9 @@ def encode_command(c: LedgerCommand) -> bytes:
     _check(kind not in ("begin_run", "close_batch") or not (named or c.HasField("run_line")), f"{kind} takes no reference and is no line")
     if named:
         command = referenced(c.reference.text, _date(c.reference.date), c.after) + command
+    if c.HasField("approve"):
+        _check(named and not c.after and not c.HasField("run_line"), "approve needs a reference, names no refusal and is no line")
+        command = u8(APPROVE) + u64(_need(c.approve, "entry")) + name_text("the submitter", c.approve.submitter) + command[1:]
     if c.HasField("run_line"):
         _check(not c.after, "a line of a batch names no refusal")
         command = u8(RUN_LINE) + u64(c.run_line.run) + u32(c.run_line.turn) + u32(c.run_line.place) + command

@@ -20,6 +20,17 @@ class RefusedError(TallyError):
         return ": ".join(self.args)
 
 
+class WaitingError(TallyError):
+    """The command has moved nothing yet, and is booked if its approver approves it. To learn its outcome, send it again unchanged."""
+
+    def __init__(self, entry: int) -> None:
+        super().__init__(entry)
+        self.entry = entry  # where it began to wait
+
+    def __str__(self) -> str:
+        return f"the command waits for its approver in entry {self.entry}"
+
+
 class RetryableError(TallyError):
     """This call has changed nothing: the payment was never sent, or no node could answer the read. Try again after a pause."""
 

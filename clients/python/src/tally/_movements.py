@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from datetime import datetime
 
-from ._commands import HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER
+from ._commands import APPROVE, HOLD, LEGS, OPEN, OPEN_TO_BE_INVITED, POST, POST_OF_PLACER, RETURN, RUN_LINE, VOID, VOID_OF_PLACER
 from ._payment import EPOCH, IN_ASSETS, MILLISECOND, REFERENCED, RETRY, TRANSFER
 from .v1.common_pb2 import Entry
 from .v1.proof_pb2 import Line
@@ -30,6 +30,7 @@ class Movement:
     reference: str = ""
     counterparty: int | None = None  # the account on the other side, if there is just one
     attachment: bytes = b""
+    requester: str = ""  # the owner whose command this is, if the submitter has only approved it
 
     @property
     def memo(self) -> str:
@@ -51,14 +52,17 @@ def movement(account: int, index: int, time_ms: int, line: Line, entry: Entry | 
     if entry is None:
         return Movement(*proved)
     d = Decoder(entry.command, 1)
-    operation, reference = d.u8(), ""
+    operation, reference, requester = d.u8(), "", ""
+    if operation == APPROVE:
+        requester, operation = d.skip(8).text(), REFERENCED
     if operation in _LINE_HEADS:
         operation = d.skip(_LINE_HEADS[operation]).u8()
     if operation in (REFERENCED, RETRY):
         reference, operation = d.skip(8 if operation == RETRY else 0).text(), d.skip(8).u8()
     if operation == IN_ASSETS:
         operation = d.u8()
-    return Movement(*proved, False, entry.submitter, reference, _counterparty(account, operation, d, entry.result), entry.attachment)
+    counterparty = _counterparty(account, operation, d, entry.result)
+    return Movement(*proved, False, entry.submitter, reference, counterparty, entry.attachment, requester)
 
 
 def _counterparty(account: int, operation: int, d: Decoder, result: bytes) -> int | None:

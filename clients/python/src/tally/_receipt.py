@@ -2,7 +2,7 @@ import json
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from ._errors import RefusedError, UnknownOutcomeError
+from ._errors import RefusedError, UnknownOutcomeError, WaitingError
 from .v1.common_pb2 import KIND_COMMAND
 from .v1.submit_pb2 import Command
 from .verify.certificate import Certificate
@@ -12,6 +12,7 @@ from .verify.wire import HASH, to_base64
 _CODES = ["ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow", "full", "duplicate"]
 _CODES += ["reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit"]
 _CODES += ["no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner"]
+_CODES += ["waiting", "needs_approval", "not_waiting"]
 
 
 class SavedEntry(NamedTuple):
@@ -70,6 +71,8 @@ def conclude(entry: SavedEntry, result: bytes) -> Receipt:
         message = "too_old: the ledger has forgotten references of that date; look for it in the account's movements"
         raise UnknownOutcomeError(message, entry.command.id)
     receipt = Receipt(entry.position, False, entry, result)
+    if code == "waiting":
+        raise WaitingError(first)
     if code == "reference_reused":
         raise RefusedError(code, f"entry {first} booked something else under this reference", receipt)
     if code != "ok":

@@ -25,10 +25,10 @@ type ExecuteResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Entry       *Entry                 `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Certificate string                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	// "ok", "duplicate" if it was booked under its reference before, or why the ledger refused the command.
+	// "ok", "duplicate" if it was booked under its reference before, "waiting" for an approver, or why the ledger refused the command.
 	// A refused command is saved too, and changes no account.
 	Code string `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
-	// The entry that took the reference, with "duplicate" and "reference_reused".
+	// The entry that took the reference, with "duplicate", "waiting" and "reference_reused".
 	FirstEntry *uint64 `protobuf:"varint,4,opt,name=first_entry,json=firstEntry,proto3,oneof" json:"first_entry,omitempty"`
 	// The leg that caused a refusal, counted from 1.
 	Leg           *uint32 `protobuf:"varint,5,opt,name=leg,proto3,oneof" json:"leg,omitempty"`
@@ -2106,6 +2106,183 @@ func (x *GetAssetResponse) GetUsed() bool {
 	return false
 }
 
+type ListApprovalsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
+	// The next of the page before.
+	Start         uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApprovalsRequest) Reset() {
+	*x = ListApprovalsRequest{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApprovalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApprovalsRequest) ProtoMessage() {}
+
+func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
+func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ListApprovalsRequest) GetFreshness() *Freshness {
+	if x != nil {
+		return x.Freshness
+	}
+	return nil
+}
+
+func (x *ListApprovalsRequest) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+// ListApprovalsResponse is the node's word. The ledger refuses an approval of anything but what waits.
+type ListApprovalsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Verified *Verified              `protobuf:"bytes,1,opt,name=verified,proto3" json:"verified,omitempty"`
+	Waiting  []*WaitingCommand      `protobuf:"bytes,2,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// Left out on the last page.
+	Next          *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListApprovalsResponse) Reset() {
+	*x = ListApprovalsResponse{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListApprovalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListApprovalsResponse) ProtoMessage() {}
+
+func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
+func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ListApprovalsResponse) GetVerified() *Verified {
+	if x != nil {
+		return x.Verified
+	}
+	return nil
+}
+
+func (x *ListApprovalsResponse) GetWaiting() []*WaitingCommand {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *ListApprovalsResponse) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+type WaitingCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command with its reference and memo, and with "approve" filled in. To approve it, give it an id and execute it.
+	Command *LedgerCommand `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// Empty if the rule has been ended since.
+	Approver      string `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
+	ExpiresMs     int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingCommand) Reset() {
+	*x = WaitingCommand{}
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingCommand) ProtoMessage() {}
+
+func (x *WaitingCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingCommand.ProtoReflect.Descriptor instead.
+func (*WaitingCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WaitingCommand) GetCommand() *LedgerCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *WaitingCommand) GetApprover() string {
+	if x != nil {
+		return x.Approver
+	}
+	return ""
+}
+
+func (x *WaitingCommand) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
 type CheckBranchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In DER, as the branch showed it in its handshake.
@@ -2116,7 +2293,7 @@ type CheckBranchRequest struct {
 
 func (x *CheckBranchRequest) Reset() {
 	*x = CheckBranchRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2305,7 @@ func (x *CheckBranchRequest) String() string {
 func (*CheckBranchRequest) ProtoMessage() {}
 
 func (x *CheckBranchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[24]
+	mi := &file_tally_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2318,7 @@ func (x *CheckBranchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBranchRequest.ProtoReflect.Descriptor instead.
 func (*CheckBranchRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckBranchRequest) GetCertificate() []byte {
@@ -2161,7 +2338,7 @@ type CheckBranchResponse struct {
 
 func (x *CheckBranchResponse) Reset() {
 	*x = CheckBranchResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	mi := &file_tally_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2350,7 @@ func (x *CheckBranchResponse) String() string {
 func (*CheckBranchResponse) ProtoMessage() {}
 
 func (x *CheckBranchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[25]
+	mi := &file_tally_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2363,7 @@ func (x *CheckBranchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckBranchResponse.ProtoReflect.Descriptor instead.
 func (*CheckBranchResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckBranchResponse) GetValid() bool {
@@ -2210,7 +2387,7 @@ type KeyProof struct {
 
 func (x *KeyProof) Reset() {
 	*x = KeyProof{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	mi := &file_tally_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2399,7 @@ func (x *KeyProof) String() string {
 func (*KeyProof) ProtoMessage() {}
 
 func (x *KeyProof) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[26]
+	mi := &file_tally_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2412,7 @@ func (x *KeyProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyProof.ProtoReflect.Descriptor instead.
 func (*KeyProof) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeyProof) GetCertificate() string {
@@ -2293,7 +2470,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[27]
+	mi := &file_tally_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2482,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[27]
+	mi := &file_tally_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2495,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAccountsRequest) GetFreshness() *Freshness {
@@ -2408,7 +2585,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_tally_v1_ledger_proto_msgTypes[28]
+	mi := &file_tally_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2597,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_proto_msgTypes[28]
+	mi := &file_tally_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2610,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tally_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAccountsResponse) GetVerified() *Verified {
@@ -2677,7 +2854,20 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\x05asset\x18\x03 \x01(\tR\x05asset\x12\x1f\n" +
 	"\bdecimals\x18\x04 \x01(\rH\x00R\bdecimals\x88\x01\x01\x12\x12\n" +
 	"\x04used\x18\x05 \x01(\bR\x04usedB\v\n" +
-	"\t_decimals\"6\n" +
+	"\t_decimals\"_\n" +
+	"\x14ListApprovalsRequest\x121\n" +
+	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"\x9d\x01\n" +
+	"\x15ListApprovalsResponse\x12.\n" +
+	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x122\n" +
+	"\awaiting\x18\x02 \x03(\v2\x18.tally.v1.WaitingCommandR\awaiting\x12\x17\n" +
+	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"~\n" +
+	"\x0eWaitingCommand\x121\n" +
+	"\acommand\x18\x01 \x01(\v2\x17.tally.v1.LedgerCommandR\acommand\x12\x1a\n" +
+	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"6\n" +
 	"\x12CheckBranchRequest\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"+\n" +
 	"\x13CheckBranchResponse\x12\x14\n" +
@@ -2707,7 +2897,7 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x04 \x01(\tR\vcertificate\x12*\n" +
 	"\x05state\x18\x05 \x01(\v2\x14.tally.v1.StateProofR\x05state\x12,\n" +
 	"\x06tables\x18\x06 \x03(\v2\x14.tally.v1.TableProofR\x06tablesB\a\n" +
-	"\x05_next2\xe1\a\n" +
+	"\x05_next2\xb3\b\n" +
 	"\rLedgerService\x12=\n" +
 	"\aExecute\x12\x17.tally.v1.LedgerCommand\x1a\x19.tally.v1.ExecuteResponse\x125\n" +
 	"\x04Open\x12\x15.tally.v1.OpenRequest\x1a\x16.tally.v1.OpenResponse\x12A\n" +
@@ -2724,7 +2914,8 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\aGetHold\x12\x18.tally.v1.GetHoldRequest\x1a\x19.tally.v1.GetHoldResponse\x12G\n" +
 	"\n" +
 	"GetMandate\x12\x1b.tally.v1.GetMandateRequest\x1a\x1c.tally.v1.GetMandateResponse\x12A\n" +
-	"\bGetAsset\x12\x19.tally.v1.GetAssetRequest\x1a\x1a.tally.v1.GetAssetResponse\x12J\n" +
+	"\bGetAsset\x12\x19.tally.v1.GetAssetRequest\x1a\x1a.tally.v1.GetAssetResponse\x12P\n" +
+	"\rListApprovals\x12\x1e.tally.v1.ListApprovalsRequest\x1a\x1f.tally.v1.ListApprovalsResponse\x12J\n" +
 	"\vCheckBranch\x12\x1c.tally.v1.CheckBranchRequest\x1a\x1d.tally.v1.CheckBranchResponseB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
@@ -2739,7 +2930,7 @@ func file_tally_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_proto_rawDescData
 }
 
-var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tally_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tally_v1_ledger_proto_goTypes = []any{
 	(*ExecuteResponse)(nil),       // 0: tally.v1.ExecuteResponse
 	(*OpenRequest)(nil),           // 1: tally.v1.OpenRequest
@@ -2765,99 +2956,108 @@ var file_tally_v1_ledger_proto_goTypes = []any{
 	(*GetMandateResponse)(nil),    // 21: tally.v1.GetMandateResponse
 	(*GetAssetRequest)(nil),       // 22: tally.v1.GetAssetRequest
 	(*GetAssetResponse)(nil),      // 23: tally.v1.GetAssetResponse
-	(*CheckBranchRequest)(nil),    // 24: tally.v1.CheckBranchRequest
-	(*CheckBranchResponse)(nil),   // 25: tally.v1.CheckBranchResponse
-	(*KeyProof)(nil),              // 26: tally.v1.KeyProof
-	(*ListAccountsRequest)(nil),   // 27: tally.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),  // 28: tally.v1.ListAccountsResponse
-	(*Entry)(nil),                 // 29: tally.v1.Entry
-	(*Freshness)(nil),             // 30: tally.v1.Freshness
-	(*Verified)(nil),              // 31: tally.v1.Verified
-	(*StateProof)(nil),            // 32: tally.v1.StateProof
-	(*RowProof)(nil),              // 33: tally.v1.RowProof
-	(*LineProof)(nil),             // 34: tally.v1.LineProof
-	(*Reference)(nil),             // 35: tally.v1.Reference
-	(*TableProof)(nil),            // 36: tally.v1.TableProof
-	(*LedgerCommand)(nil),         // 37: tally.v1.LedgerCommand
-	(*FollowRequest)(nil),         // 38: tally.v1.FollowRequest
-	(*FollowResponse)(nil),        // 39: tally.v1.FollowResponse
+	(*ListApprovalsRequest)(nil),  // 24: tally.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil), // 25: tally.v1.ListApprovalsResponse
+	(*WaitingCommand)(nil),        // 26: tally.v1.WaitingCommand
+	(*CheckBranchRequest)(nil),    // 27: tally.v1.CheckBranchRequest
+	(*CheckBranchResponse)(nil),   // 28: tally.v1.CheckBranchResponse
+	(*KeyProof)(nil),              // 29: tally.v1.KeyProof
+	(*ListAccountsRequest)(nil),   // 30: tally.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),  // 31: tally.v1.ListAccountsResponse
+	(*Entry)(nil),                 // 32: tally.v1.Entry
+	(*Freshness)(nil),             // 33: tally.v1.Freshness
+	(*Verified)(nil),              // 34: tally.v1.Verified
+	(*StateProof)(nil),            // 35: tally.v1.StateProof
+	(*RowProof)(nil),              // 36: tally.v1.RowProof
+	(*LineProof)(nil),             // 37: tally.v1.LineProof
+	(*Reference)(nil),             // 38: tally.v1.Reference
+	(*LedgerCommand)(nil),         // 39: tally.v1.LedgerCommand
+	(*TableProof)(nil),            // 40: tally.v1.TableProof
+	(*FollowRequest)(nil),         // 41: tally.v1.FollowRequest
+	(*FollowResponse)(nil),        // 42: tally.v1.FollowResponse
 }
 var file_tally_v1_ledger_proto_depIdxs = []int32{
-	29, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
-	29, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
-	29, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
-	30, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
+	32, // 0: tally.v1.ExecuteResponse.entry:type_name -> tally.v1.Entry
+	32, // 1: tally.v1.OpenResponse.entry:type_name -> tally.v1.Entry
+	32, // 2: tally.v1.TransferResponse.entry:type_name -> tally.v1.Entry
+	33, // 3: tally.v1.GetBalanceRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 4: tally.v1.GetBalanceResponse.verified:type_name -> tally.v1.Verified
 	5,  // 5: tally.v1.GetBalanceResponse.account:type_name -> tally.v1.Account
-	32, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
-	33, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
-	30, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
+	35, // 6: tally.v1.GetBalanceResponse.state:type_name -> tally.v1.StateProof
+	36, // 7: tally.v1.GetBalanceResponse.rows:type_name -> tally.v1.RowProof
+	33, // 8: tally.v1.GetHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 9: tally.v1.GetHistoryResponse.verified:type_name -> tally.v1.Verified
 	5,  // 10: tally.v1.GetHistoryResponse.account:type_name -> tally.v1.Account
-	29, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
-	32, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
+	32, // 11: tally.v1.GetHistoryResponse.entries:type_name -> tally.v1.Entry
+	35, // 12: tally.v1.GetHistoryResponse.state:type_name -> tally.v1.StateProof
 	10, // 13: tally.v1.GetHistoryResponse.movements:type_name -> tally.v1.Movement
-	33, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
-	34, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
-	30, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
-	31, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
-	32, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
+	36, // 14: tally.v1.GetHistoryResponse.rows:type_name -> tally.v1.RowProof
+	37, // 15: tally.v1.Movement.proof:type_name -> tally.v1.LineProof
+	33, // 16: tally.v1.SeekHistoryRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 17: tally.v1.SeekHistoryResponse.verified:type_name -> tally.v1.Verified
+	34, // 18: tally.v1.FindTimeResponse.verified:type_name -> tally.v1.Verified
+	35, // 19: tally.v1.FindTimeResponse.state:type_name -> tally.v1.StateProof
 	15, // 20: tally.v1.FindTimeResponse.at:type_name -> tally.v1.TimeProof
 	15, // 21: tally.v1.FindTimeResponse.before:type_name -> tally.v1.TimeProof
-	30, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
-	35, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
-	31, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
-	29, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
-	32, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
-	30, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
-	26, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
-	30, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
-	26, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
-	30, // 33: tally.v1.GetAssetRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 34: tally.v1.GetAssetResponse.verified:type_name -> tally.v1.Verified
-	32, // 35: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
-	33, // 36: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
-	30, // 37: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
-	31, // 38: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
-	5,  // 39: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
-	32, // 40: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
-	36, // 41: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
-	37, // 42: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
-	1,  // 43: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
-	3,  // 44: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
-	6,  // 45: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
-	27, // 46: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
-	8,  // 47: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
-	11, // 48: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
-	38, // 49: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
-	13, // 50: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
-	16, // 51: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
-	18, // 52: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
-	20, // 53: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
-	22, // 54: tally.v1.LedgerService.GetAsset:input_type -> tally.v1.GetAssetRequest
-	24, // 55: tally.v1.LedgerService.CheckBranch:input_type -> tally.v1.CheckBranchRequest
-	0,  // 56: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
-	2,  // 57: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
-	4,  // 58: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
-	7,  // 59: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
-	28, // 60: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
-	9,  // 61: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
-	12, // 62: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
-	39, // 63: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
-	14, // 64: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
-	17, // 65: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
-	19, // 66: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
-	21, // 67: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
-	23, // 68: tally.v1.LedgerService.GetAsset:output_type -> tally.v1.GetAssetResponse
-	25, // 69: tally.v1.LedgerService.CheckBranch:output_type -> tally.v1.CheckBranchResponse
-	56, // [56:70] is the sub-list for method output_type
-	42, // [42:56] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 22: tally.v1.FindReferenceRequest.freshness:type_name -> tally.v1.Freshness
+	38, // 23: tally.v1.FindReferenceRequest.reference:type_name -> tally.v1.Reference
+	34, // 24: tally.v1.FindReferenceResponse.verified:type_name -> tally.v1.Verified
+	32, // 25: tally.v1.FindReferenceResponse.entry:type_name -> tally.v1.Entry
+	35, // 26: tally.v1.FindReferenceResponse.state:type_name -> tally.v1.StateProof
+	33, // 27: tally.v1.GetHoldRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 28: tally.v1.GetHoldResponse.verified:type_name -> tally.v1.Verified
+	29, // 29: tally.v1.GetHoldResponse.proof:type_name -> tally.v1.KeyProof
+	33, // 30: tally.v1.GetMandateRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 31: tally.v1.GetMandateResponse.verified:type_name -> tally.v1.Verified
+	29, // 32: tally.v1.GetMandateResponse.proof:type_name -> tally.v1.KeyProof
+	33, // 33: tally.v1.GetAssetRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 34: tally.v1.GetAssetResponse.verified:type_name -> tally.v1.Verified
+	33, // 35: tally.v1.ListApprovalsRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 36: tally.v1.ListApprovalsResponse.verified:type_name -> tally.v1.Verified
+	26, // 37: tally.v1.ListApprovalsResponse.waiting:type_name -> tally.v1.WaitingCommand
+	39, // 38: tally.v1.WaitingCommand.command:type_name -> tally.v1.LedgerCommand
+	35, // 39: tally.v1.KeyProof.state:type_name -> tally.v1.StateProof
+	36, // 40: tally.v1.KeyProof.rows:type_name -> tally.v1.RowProof
+	33, // 41: tally.v1.ListAccountsRequest.freshness:type_name -> tally.v1.Freshness
+	34, // 42: tally.v1.ListAccountsResponse.verified:type_name -> tally.v1.Verified
+	5,  // 43: tally.v1.ListAccountsResponse.accounts:type_name -> tally.v1.Account
+	35, // 44: tally.v1.ListAccountsResponse.state:type_name -> tally.v1.StateProof
+	40, // 45: tally.v1.ListAccountsResponse.tables:type_name -> tally.v1.TableProof
+	39, // 46: tally.v1.LedgerService.Execute:input_type -> tally.v1.LedgerCommand
+	1,  // 47: tally.v1.LedgerService.Open:input_type -> tally.v1.OpenRequest
+	3,  // 48: tally.v1.LedgerService.Transfer:input_type -> tally.v1.TransferRequest
+	6,  // 49: tally.v1.LedgerService.GetBalance:input_type -> tally.v1.GetBalanceRequest
+	30, // 50: tally.v1.LedgerService.ListAccounts:input_type -> tally.v1.ListAccountsRequest
+	8,  // 51: tally.v1.LedgerService.GetHistory:input_type -> tally.v1.GetHistoryRequest
+	11, // 52: tally.v1.LedgerService.SeekHistory:input_type -> tally.v1.SeekHistoryRequest
+	41, // 53: tally.v1.LedgerService.Follow:input_type -> tally.v1.FollowRequest
+	13, // 54: tally.v1.LedgerService.FindTime:input_type -> tally.v1.FindTimeRequest
+	16, // 55: tally.v1.LedgerService.FindReference:input_type -> tally.v1.FindReferenceRequest
+	18, // 56: tally.v1.LedgerService.GetHold:input_type -> tally.v1.GetHoldRequest
+	20, // 57: tally.v1.LedgerService.GetMandate:input_type -> tally.v1.GetMandateRequest
+	22, // 58: tally.v1.LedgerService.GetAsset:input_type -> tally.v1.GetAssetRequest
+	24, // 59: tally.v1.LedgerService.ListApprovals:input_type -> tally.v1.ListApprovalsRequest
+	27, // 60: tally.v1.LedgerService.CheckBranch:input_type -> tally.v1.CheckBranchRequest
+	0,  // 61: tally.v1.LedgerService.Execute:output_type -> tally.v1.ExecuteResponse
+	2,  // 62: tally.v1.LedgerService.Open:output_type -> tally.v1.OpenResponse
+	4,  // 63: tally.v1.LedgerService.Transfer:output_type -> tally.v1.TransferResponse
+	7,  // 64: tally.v1.LedgerService.GetBalance:output_type -> tally.v1.GetBalanceResponse
+	31, // 65: tally.v1.LedgerService.ListAccounts:output_type -> tally.v1.ListAccountsResponse
+	9,  // 66: tally.v1.LedgerService.GetHistory:output_type -> tally.v1.GetHistoryResponse
+	12, // 67: tally.v1.LedgerService.SeekHistory:output_type -> tally.v1.SeekHistoryResponse
+	42, // 68: tally.v1.LedgerService.Follow:output_type -> tally.v1.FollowResponse
+	14, // 69: tally.v1.LedgerService.FindTime:output_type -> tally.v1.FindTimeResponse
+	17, // 70: tally.v1.LedgerService.FindReference:output_type -> tally.v1.FindReferenceResponse
+	19, // 71: tally.v1.LedgerService.GetHold:output_type -> tally.v1.GetHoldResponse
+	21, // 72: tally.v1.LedgerService.GetMandate:output_type -> tally.v1.GetMandateResponse
+	23, // 73: tally.v1.LedgerService.GetAsset:output_type -> tally.v1.GetAssetResponse
+	25, // 74: tally.v1.LedgerService.ListApprovals:output_type -> tally.v1.ListApprovalsResponse
+	28, // 75: tally.v1.LedgerService.CheckBranch:output_type -> tally.v1.CheckBranchResponse
+	61, // [61:76] is the sub-list for method output_type
+	46, // [46:61] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_proto_init() }
@@ -2885,15 +3085,16 @@ func file_tally_v1_ledger_proto_init() {
 		(*GetAssetRequest_Account)(nil),
 	}
 	file_tally_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_tally_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_tally_v1_ledger_proto_msgTypes[28].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[30].OneofWrappers = []any{}
+	file_tally_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_proto_rawDesc), len(file_tally_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,8 @@ type LedgerCommand struct {
 	// To try a refused reference again: the index of the entry that last refused it. Any other try of it is "displaced", which is
 	// a refusal too. Set it only once you have decided to try again. It needs version 6 of the ledger, and a line of a file has none.
 	After uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
+	// To approve another owner's command that waits: send that command and its reference, with this.
+	Approve *Approval `protobuf:"bytes,8,opt,name=approve,proto3" json:"approve,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*LedgerCommand_Open
@@ -66,6 +68,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_CloseBatch
 	//	*LedgerCommand_Define
 	//	*LedgerCommand_Spend
+	//	*LedgerCommand_Approver
+	//	*LedgerCommand_Reject
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,6 +152,13 @@ func (x *LedgerCommand) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *LedgerCommand) GetApprove() *Approval {
+	if x != nil {
+		return x.Approve
+	}
+	return nil
 }
 
 func (x *LedgerCommand) GetKind() isLedgerCommand_Kind {
@@ -346,6 +357,24 @@ func (x *LedgerCommand) GetSpend() *SpendCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetApprover() *ApproverCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Approver); ok {
+			return x.Approver
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetReject() *RejectCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Reject); ok {
+			return x.Reject
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -436,6 +465,14 @@ type LedgerCommand_Spend struct {
 	Spend *SpendCommand `protobuf:"bytes,30,opt,name=spend,proto3,oneof"`
 }
 
+type LedgerCommand_Approver struct {
+	Approver *ApproverCommand `protobuf:"bytes,31,opt,name=approver,proto3,oneof"`
+}
+
+type LedgerCommand_Reject struct {
+	Reject *RejectCommand `protobuf:"bytes,32,opt,name=reject,proto3,oneof"`
+}
+
 func (*LedgerCommand_Open) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Transfer) isLedgerCommand_Kind() {}
@@ -477,6 +514,10 @@ func (*LedgerCommand_CloseBatch) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Define) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Spend) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Approver) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Reject) isLedgerCommand_Kind() {}
 
 // Reference is the sender's own name for a command, such as an end-to-end id.
 type Reference struct {
@@ -1281,6 +1322,175 @@ func (x *DefineCommand) GetDecimals() uint32 {
 	return 0
 }
 
+// ApproverCommand has commands that take more than a threshold from an account wait for another owner.
+type ApproverCommand struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account *uint64                `protobuf:"varint,1,opt,name=account,proto3,oneof" json:"account,omitempty"`
+	// To remove the approver, leave out this and the next two.
+	Name      string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Threshold *int64 `protobuf:"varint,3,opt,name=threshold,proto3,oneof" json:"threshold,omitempty"`
+	// How long a command waits, such as 24h.
+	Timeout       string `protobuf:"bytes,4,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproverCommand) Reset() {
+	*x = ApproverCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproverCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproverCommand) ProtoMessage() {}
+
+func (x *ApproverCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproverCommand.ProtoReflect.Descriptor instead.
+func (*ApproverCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ApproverCommand) GetAccount() uint64 {
+	if x != nil && x.Account != nil {
+		return *x.Account
+	}
+	return 0
+}
+
+func (x *ApproverCommand) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ApproverCommand) GetThreshold() int64 {
+	if x != nil && x.Threshold != nil {
+		return *x.Threshold
+	}
+	return 0
+}
+
+func (x *ApproverCommand) GetTimeout() string {
+	if x != nil {
+		return x.Timeout
+	}
+	return ""
+}
+
+type Approval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry in which the command began to wait, and the owner that sent it.
+	Entry         *uint64 `protobuf:"varint,1,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
+	Submitter     string  `protobuf:"bytes,2,opt,name=submitter,proto3" json:"submitter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Approval) Reset() {
+	*x = Approval{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Approval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Approval) ProtoMessage() {}
+
+func (x *Approval) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Approval.ProtoReflect.Descriptor instead.
+func (*Approval) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Approval) GetEntry() uint64 {
+	if x != nil && x.Entry != nil {
+		return *x.Entry
+	}
+	return 0
+}
+
+func (x *Approval) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
+}
+
+// RejectCommand ends a wait. The approver and the submitter may.
+type RejectCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entry         *uint64                `protobuf:"varint,1,opt,name=entry,proto3,oneof" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejectCommand) Reset() {
+	*x = RejectCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejectCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejectCommand) ProtoMessage() {}
+
+func (x *RejectCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejectCommand.ProtoReflect.Descriptor instead.
+func (*RejectCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RejectCommand) GetEntry() uint64 {
+	if x != nil && x.Entry != nil {
+		return *x.Entry
+	}
+	return 0
+}
+
 // SpendCommand logs references that the ledger forgot before version 6. tally upgrade finish sends it.
 type SpendCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1504,7 @@ type SpendCommand struct {
 
 func (x *SpendCommand) Reset() {
 	*x = SpendCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1516,7 @@ func (x *SpendCommand) String() string {
 func (*SpendCommand) ProtoMessage() {}
 
 func (x *SpendCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[12]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1529,7 @@ func (x *SpendCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendCommand.ProtoReflect.Descriptor instead.
 func (*SpendCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{12}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SpendCommand) GetOwner() string {
@@ -1352,7 +1562,7 @@ type AccountCommand struct {
 
 func (x *AccountCommand) Reset() {
 	*x = AccountCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1574,7 @@ func (x *AccountCommand) String() string {
 func (*AccountCommand) ProtoMessage() {}
 
 func (x *AccountCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[13]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1587,7 @@ func (x *AccountCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountCommand.ProtoReflect.Descriptor instead.
 func (*AccountCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{13}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccountCommand) GetAccount() uint64 {
@@ -1399,7 +1609,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1621,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[14]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1634,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{14}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RangeCommand) GetFirst() uint64 {
@@ -1472,7 +1682,7 @@ type BeginRunCommand struct {
 
 func (x *BeginRunCommand) Reset() {
 	*x = BeginRunCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1694,7 @@ func (x *BeginRunCommand) String() string {
 func (*BeginRunCommand) ProtoMessage() {}
 
 func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1707,7 @@ func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRunCommand.ProtoReflect.Descriptor instead.
 func (*BeginRunCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BeginRunCommand) GetBatch() string {
@@ -1569,7 +1779,7 @@ type RunLine struct {
 
 func (x *RunLine) Reset() {
 	*x = RunLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1791,7 @@ func (x *RunLine) String() string {
 func (*RunLine) ProtoMessage() {}
 
 func (x *RunLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1804,7 @@ func (x *RunLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLine.ProtoReflect.Descriptor instead.
 func (*RunLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RunLine) GetRun() uint64 {
@@ -1628,7 +1838,7 @@ type CloseBatchCommand struct {
 
 func (x *CloseBatchCommand) Reset() {
 	*x = CloseBatchCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1850,7 @@ func (x *CloseBatchCommand) String() string {
 func (*CloseBatchCommand) ProtoMessage() {}
 
 func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1863,7 @@ func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseBatchCommand.ProtoReflect.Descriptor instead.
 func (*CloseBatchCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CloseBatchCommand) GetBatch() string {
@@ -1677,7 +1887,7 @@ type BeginFileCommand struct {
 
 func (x *BeginFileCommand) Reset() {
 	*x = BeginFileCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1899,7 @@ func (x *BeginFileCommand) String() string {
 func (*BeginFileCommand) ProtoMessage() {}
 
 func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1912,7 @@ func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileCommand.ProtoReflect.Descriptor instead.
 func (*BeginFileCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginFileCommand) GetFile() []byte {
@@ -1746,7 +1956,7 @@ type FileLine struct {
 
 func (x *FileLine) Reset() {
 	*x = FileLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1968,7 @@ func (x *FileLine) String() string {
 func (*FileLine) ProtoMessage() {}
 
 func (x *FileLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1981,7 @@ func (x *FileLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLine.ProtoReflect.Descriptor instead.
 func (*FileLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FileLine) GetFile() []byte {
@@ -1813,7 +2023,7 @@ var File_tally_v1_ledger_command_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xfc\t\n" +
+	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\x96\v\n" +
 	"\rLedgerCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04memo\x18\x02 \x01(\tR\x04memo\x121\n" +
@@ -1821,7 +2031,8 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x04line\x18\x04 \x01(\v2\x12.tally.v1.FileLineR\x04line\x12,\n" +
 	"\brun_line\x18\x05 \x01(\v2\x11.tally.v1.RunLineR\arunLine\x12\x17\n" +
 	"\aread_in\x18\x06 \x01(\tR\x06readIn\x12\x14\n" +
-	"\x05after\x18\a \x01(\x04R\x05after\x12+\n" +
+	"\x05after\x18\a \x01(\x04R\x05after\x12,\n" +
+	"\aapprove\x18\b \x01(\v2\x12.tally.v1.ApprovalR\aapprove\x12+\n" +
 	"\x04open\x18\n" +
 	" \x01(\v2\x15.tally.v1.OpenCommandH\x00R\x04open\x127\n" +
 	"\btransfer\x18\v \x01(\v2\x19.tally.v1.TransferCommandH\x00R\btransfer\x12+\n" +
@@ -1845,7 +2056,9 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\vclose_batch\x18\x1c \x01(\v2\x1b.tally.v1.CloseBatchCommandH\x00R\n" +
 	"closeBatch\x121\n" +
 	"\x06define\x18\x1d \x01(\v2\x17.tally.v1.DefineCommandH\x00R\x06define\x12.\n" +
-	"\x05spend\x18\x1e \x01(\v2\x16.tally.v1.SpendCommandH\x00R\x05spendB\x06\n" +
+	"\x05spend\x18\x1e \x01(\v2\x16.tally.v1.SpendCommandH\x00R\x05spend\x127\n" +
+	"\bapprover\x18\x1f \x01(\v2\x19.tally.v1.ApproverCommandH\x00R\bapprover\x121\n" +
+	"\x06reject\x18  \x01(\v2\x17.tally.v1.RejectCommandH\x00R\x06rejectB\x06\n" +
 	"\x04kind\"3\n" +
 	"\tReference\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
@@ -1928,7 +2141,23 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\rDefineCommand\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x1f\n" +
 	"\bdecimals\x18\x02 \x01(\rH\x00R\bdecimals\x88\x01\x01B\v\n" +
-	"\t_decimals\"N\n" +
+	"\t_decimals\"\x9b\x01\n" +
+	"\x0fApproverCommand\x12\x1d\n" +
+	"\aaccount\x18\x01 \x01(\x04H\x00R\aaccount\x88\x01\x01\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
+	"\tthreshold\x18\x03 \x01(\x03H\x01R\tthreshold\x88\x01\x01\x12\x18\n" +
+	"\atimeout\x18\x04 \x01(\tR\atimeoutB\n" +
+	"\n" +
+	"\b_accountB\f\n" +
+	"\n" +
+	"_threshold\"M\n" +
+	"\bApproval\x12\x19\n" +
+	"\x05entry\x18\x01 \x01(\x04H\x00R\x05entry\x88\x01\x01\x12\x1c\n" +
+	"\tsubmitter\x18\x02 \x01(\tR\tsubmitterB\b\n" +
+	"\x06_entry\"4\n" +
+	"\rRejectCommand\x12\x19\n" +
+	"\x05entry\x18\x01 \x01(\x04H\x00R\x05entry\x88\x01\x01B\b\n" +
+	"\x06_entry\"N\n" +
 	"\fSpendCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05texts\x18\x02 \x03(\tR\x05texts\x12\x12\n" +
@@ -1982,7 +2211,7 @@ func file_tally_v1_ledger_command_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_command_proto_rawDescData
 }
 
-var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*LedgerCommand)(nil),     // 0: tally.v1.LedgerCommand
 	(*Reference)(nil),         // 1: tally.v1.Reference
@@ -1996,44 +2225,50 @@ var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*ReturnCommand)(nil),     // 9: tally.v1.ReturnCommand
 	(*LimitCommand)(nil),      // 10: tally.v1.LimitCommand
 	(*DefineCommand)(nil),     // 11: tally.v1.DefineCommand
-	(*SpendCommand)(nil),      // 12: tally.v1.SpendCommand
-	(*AccountCommand)(nil),    // 13: tally.v1.AccountCommand
-	(*RangeCommand)(nil),      // 14: tally.v1.RangeCommand
-	(*BeginRunCommand)(nil),   // 15: tally.v1.BeginRunCommand
-	(*RunLine)(nil),           // 16: tally.v1.RunLine
-	(*CloseBatchCommand)(nil), // 17: tally.v1.CloseBatchCommand
-	(*BeginFileCommand)(nil),  // 18: tally.v1.BeginFileCommand
-	(*FileLine)(nil),          // 19: tally.v1.FileLine
+	(*ApproverCommand)(nil),   // 12: tally.v1.ApproverCommand
+	(*Approval)(nil),          // 13: tally.v1.Approval
+	(*RejectCommand)(nil),     // 14: tally.v1.RejectCommand
+	(*SpendCommand)(nil),      // 15: tally.v1.SpendCommand
+	(*AccountCommand)(nil),    // 16: tally.v1.AccountCommand
+	(*RangeCommand)(nil),      // 17: tally.v1.RangeCommand
+	(*BeginRunCommand)(nil),   // 18: tally.v1.BeginRunCommand
+	(*RunLine)(nil),           // 19: tally.v1.RunLine
+	(*CloseBatchCommand)(nil), // 20: tally.v1.CloseBatchCommand
+	(*BeginFileCommand)(nil),  // 21: tally.v1.BeginFileCommand
+	(*FileLine)(nil),          // 22: tally.v1.FileLine
 }
 var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	1,  // 0: tally.v1.LedgerCommand.reference:type_name -> tally.v1.Reference
-	19, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
-	16, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
-	2,  // 3: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
-	3,  // 4: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
-	4,  // 5: tally.v1.LedgerCommand.legs:type_name -> tally.v1.LegsCommand
-	5,  // 6: tally.v1.LedgerCommand.hold:type_name -> tally.v1.HoldCommand
-	6,  // 7: tally.v1.LedgerCommand.post:type_name -> tally.v1.PostCommand
-	7,  // 8: tally.v1.LedgerCommand.void:type_name -> tally.v1.VoidCommand
-	8,  // 9: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
-	9,  // 10: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
-	10, // 11: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
-	13, // 12: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
-	13, // 13: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
-	13, // 14: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
-	14, // 15: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
-	14, // 16: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
-	18, // 17: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
-	15, // 18: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
-	17, // 19: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
-	11, // 20: tally.v1.LedgerCommand.define:type_name -> tally.v1.DefineCommand
-	12, // 21: tally.v1.LedgerCommand.spend:type_name -> tally.v1.SpendCommand
-	3,  // 22: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
+	19, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
+	13, // 3: tally.v1.LedgerCommand.approve:type_name -> tally.v1.Approval
+	2,  // 4: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
+	3,  // 5: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
+	4,  // 6: tally.v1.LedgerCommand.legs:type_name -> tally.v1.LegsCommand
+	5,  // 7: tally.v1.LedgerCommand.hold:type_name -> tally.v1.HoldCommand
+	6,  // 8: tally.v1.LedgerCommand.post:type_name -> tally.v1.PostCommand
+	7,  // 9: tally.v1.LedgerCommand.void:type_name -> tally.v1.VoidCommand
+	8,  // 10: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
+	9,  // 11: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
+	10, // 12: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
+	16, // 13: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
+	16, // 14: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
+	16, // 15: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
+	17, // 16: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
+	17, // 17: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
+	21, // 18: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
+	18, // 19: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
+	20, // 20: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
+	11, // 21: tally.v1.LedgerCommand.define:type_name -> tally.v1.DefineCommand
+	15, // 22: tally.v1.LedgerCommand.spend:type_name -> tally.v1.SpendCommand
+	12, // 23: tally.v1.LedgerCommand.approver:type_name -> tally.v1.ApproverCommand
+	14, // 24: tally.v1.LedgerCommand.reject:type_name -> tally.v1.RejectCommand
+	3,  // 25: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_command_proto_init() }
@@ -2063,6 +2298,8 @@ func file_tally_v1_ledger_command_proto_init() {
 		(*LedgerCommand_CloseBatch)(nil),
 		(*LedgerCommand_Define)(nil),
 		(*LedgerCommand_Spend)(nil),
+		(*LedgerCommand_Approver)(nil),
+		(*LedgerCommand_Reject)(nil),
 	}
 	file_tally_v1_ledger_command_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -2073,15 +2310,18 @@ func file_tally_v1_ledger_command_proto_init() {
 	file_tally_v1_ledger_command_proto_msgTypes[9].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[10].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[11].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[12].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_command_proto_rawDesc), len(file_tally_v1_ledger_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

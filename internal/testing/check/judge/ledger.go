@@ -57,9 +57,9 @@ func (f *facts) bookedOnce(v *Verdict) {
 			continue
 		}
 		if c.Under != nil {
-			first, twice := booked[key{e.Submitter, *c.Under}]
+			first, twice := booked[key{spec.Sender(e), *c.Under}]
 			v.that(!twice, "%s's reference %q is booked at %d and at %d", e.Submitter, c.Under.Text, first, i)
-			booked[key{e.Submitter, *c.Under}] = i
+			booked[key{spec.Sender(e), *c.Under}] = i
 		}
 		if payment := (key{c.Name, c.Earlier}); c.Op == spec.OpReturn {
 			returned[payment] += c.Number

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -119,17 +120,26 @@ func (f *facts) privacy(v *Verdict) {
 			continue
 		}
 		account, e := c.Answer.Account, c.Answer.Entry
-		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller || f.inOwnHistory(*e, c.Caller)), "%s was shown %+v %+v", c.Caller, account, e)
+		v.of(c, (account == nil || account.Owner == c.Caller) && (e == nil || e.Submitter == c.Caller || f.inOwnHistory(*e, c.Caller) || f.isPartyToApproval(*e, c.Caller)), "%s was shown %+v %+v", c.Caller, account, e)
 		for _, e := range c.Answer.Entries {
 			command, _ := spec.Decode(e.Command)
-			v.of(c, command.Op != spec.OpLegs || e.Submitter == c.Caller, "%s was shown the legs of entry %d", c.Caller, e.Index)
+			v.of(c, command.Op != spec.OpLegs || spec.Sender(e) == c.Caller, "%s was shown the legs of entry %d", c.Caller, e.Index)
 		}
 	}
 }
 
+// isPartyToApproval reports whether an entry has waited for an owner, or approves that owner's command.
+func (f *facts) isPartyToApproval(e record.Entry, owner string) bool {
+	waited := bytes.HasPrefix(e.Result, []byte{2, byte(spec.Waiting)})
+	return spec.Sender(e) == owner || waited && (f.mayBeOfAnotherLog(e) || f.ledger.MayHaveApproved(owner, e.Index))
+}
+
+// mayBeOfAnotherLog allows for a successor, which may have another entry at that index, and for a stuck schedule, which may not have read its log that far.
+func (f *facts) mayBeOfAnotherLog(e record.Entry) bool {
+	return f.founding != 0 || f.Stuck != "" && e.Index >= uint64(len(f.Log))
+}
+
 // inOwnHistory reports whether an entry has touched one of an owner's accounts, and is not hidden from that owner.
 func (f *facts) inOwnHistory(e record.Entry, owner string) bool {
-	// A successor may have another entry at that index, and a stuck schedule may not have read its log that far.
-	unknown := f.founding != 0 || f.Stuck != "" && e.Index >= uint64(len(f.Log))
-	return !spec.Hidden(e, owner) && (unknown || f.ledger.Touched(owner, e.Index))
+	return !spec.Hidden(e, owner) && (f.mayBeOfAnotherLog(e) || f.ledger.Touched(owner, e.Index))
 }

@@ -47,6 +47,9 @@ const (
 	OpDefine
 	opOpenToBeInvited
 	OpSpend
+	OpApprover
+	opApprove
+	OpReject
 )
 
 func (r Run) marked() bool { return r.Compared != 0 || r.Asked != 0 }
@@ -61,7 +64,7 @@ func (c Command) needsVersion4() bool {
 }
 
 func (c Command) needsVersion6() bool {
-	return c.After != 0 || c.inAssets() || c.ToBeInvited || c.Op == OpDefine || c.Op == OpSpend
+	return c.After != 0 || c.inAssets() || c.ToBeInvited || c.Approves != nil || slices.Contains([]Op{OpDefine, OpSpend, OpApprover, OpReject}, c.Op)
 }
 
 // expected gives the fields that say which asset each amount must be in.
@@ -114,16 +117,17 @@ type Turn struct {
 
 // Command has the fields of every operation. [Command.visit] says which of them each one uses.
 type Command struct {
-	Op    Op
-	Plain bool       // in encoding 1
-	Under *Reference // that it is booked under
-	After uint64     // the refusal that it follows
-	Turn  *Turn
-	Run   Run // that it begins
+	Op       Op
+	Plain    bool       // in encoding 1
+	Under    *Reference // that it is booked under
+	After    uint64     // the refusal that it follows
+	Turn     *Turn
+	Approves *Approval
+	Run      Run // that it begins
 
-	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount
+	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount, and an approver Amount
 	Legs          []Leg
-	Account, Last uint64 // the first and last number, a hold's index, or a file's digest
+	Account, Last uint64 // the first and last number, a hold's or a wait's index, or a file's digest
 	Count         uint32
 	Flag          bool // issuing, frozen, release or last
 	ToBeInvited   bool
@@ -250,6 +254,11 @@ func (c *Command) visit(x *codec) bool {
 		x.fields(&c.Name)
 	case OpDefine:
 		x.fields(&c.Asset, &c.Decimals)
+	case OpApprover:
+		x.fields(&c.Account, &c.Name, &c.Amount, &c.Number)
+		return !c.Plain && c.Number >= 0 && c.Number <= math.MaxInt64/1_000_000
+	case OpReject:
+		x.fields(&c.Account)
 	case OpSpend:
 		count := uint32(len(c.Texts))
 		x.fields(&c.Name, &c.Flag, &count)
@@ -290,7 +299,9 @@ func (c Command) Encode() []byte {
 		x.out = append(x.out, byte(opRunLine))
 		x.fields(&c.Turn.Run, &c.Turn.Number, &c.Turn.Place)
 	}
-	if c.After != 0 {
+	if c.Approves != nil {
+		x.fields(new(uint8(opApprove)), &c.Approves.Entry, &c.Approves.Submitter, &c.Under.Text, &c.Under.Date)
+	} else if c.After != 0 {
 		x.fields(new(uint8(opRetry)), &c.After, &c.Under.Text, &c.Under.Date)
 	} else if c.Under != nil {
 		x.fields(new(uint8(opReferenced)), &c.Under.Text, &c.Under.Date)
@@ -336,6 +347,10 @@ func Decode(data []byte) (c Command, ok bool) {
 			c.Op = opReferenced
 		}
 	}
+	if c.Op == opApprove && c.Turn == nil {
+		c.Op, c.Approves = opReferenced, new(Approval)
+		x.fields(&c.Approves.Entry, &c.Approves.Submitter)
+	}
 	if c.Op == opReferenced && !c.Plain {
 		c.Under = new(Reference)
 		x.fields(&c.Under.Text, &c.Under.Date)
@@ -351,7 +366,7 @@ func Decode(data []byte) (c Command, ok bool) {
 
 // essence is what must be the same for a resend to be a duplicate.
 func (c Command) essence() string {
-	c.Turn, c.After, c.Payee, c.In, c.ToBeInvited, c.Legs = nil, 0, "", "", false, slices.Clone(c.Legs)
+	c.Turn, c.Approves, c.After, c.Payee, c.In, c.ToBeInvited, c.Legs = nil, nil, 0, "", "", false, slices.Clone(c.Legs)
 	for i := range c.Legs {
 		c.Legs[i].Payee, c.Legs[i].In = "", ""
 	}
@@ -380,6 +395,9 @@ func (c Command) valid(version uint64) bool {
 	if c.Under != nil && !c.Under.valid(version) || slices.ContainsFunc(c.expected(), func(asset *string) bool { return !validAsset(*asset) }) {
 		return false
 	}
+	if c.Approves != nil && !validName(c.Approves.Submitter) {
+		return false
+	}
 	owner := c.Name == "" || validName(c.Name)
 	hold := c.Earlier.Text == "" && c.Name == "" || c.Account == 0 && validText(c.Earlier.Text) && owner
 	switch c.Op {
@@ -405,6 +423,8 @@ func (c Command) valid(version uint64) bool {
 		return owner && c.Account <= c.Last
 	case OpDefine:
 		return validAsset(c.Asset) && c.Decimals <= 18
+	case OpApprover:
+		return validName(c.Name) && c.Amount >= 0 && c.Number > 0 && c.Number <= 366*dayMs || c.Name == "" && c.Amount == 0 && c.Number == 0
 	case OpSpend:
 		return validName(c.Name) && len(c.Texts) <= 4096 && !slices.ContainsFunc(c.Texts, func(text string) bool { return !validText(text) })
 	case OpBeginFile:

@@ -43,6 +43,13 @@ const (
 	UnknownOwner = Codes
 )
 
+// The codes of approvals.
+const (
+	Waiting = UnknownOwner + 1 + iota
+	needsApproval
+	notWaiting
+)
+
 // when gives the code if it applies. cmp.Or then picks the first check that failed.
 func when(applies bool, code Code) Code {
 	if applies {
@@ -81,6 +88,7 @@ type Hold struct {
 	Expires int64
 	Named   bool // it answers only to its reference
 
+	approved bool
 	outlasts *Booking // its reference, once that is known only through the hold
 }
 
@@ -107,6 +115,7 @@ type Ledger struct {
 	opened   map[string]uint64
 	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
+	approvals
 	payers     map[string]*payer
 	notesBegan uint64
 	chains     map[string]past[link]
@@ -127,6 +136,7 @@ func NewLedger(issuer string) *Ledger {
 		issuer: issuer, chains: map[string]past[link]{}, facts: facts{holders: map[string]bool{}, rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
 		decimals: map[string]uint8{}, files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
+		approvals: approvals{rules: map[ruled]*rule{}, waited: map[uint64]*rule{}, approvedMandates: map[grant]bool{}},
 	}
 }
 
@@ -171,6 +181,7 @@ type Outcome struct {
 // Apply takes the next entry.
 func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 	l.index, l.submitter, l.lines, l.entry, l.leg, l.done, l.ends = e.Index, e.Submitter, nil, 0, 0, 0, 0
+	l.approver, l.lacking = "", nil
 	switch e.Kind {
 	case record.KindCommand:
 		l.memoSize = max(len(e.Attachment), int(e.AttachmentSize))
@@ -193,6 +204,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 		}
 		if timed {
 			l.expire()
+			l.expireWaits()
 			l.forgetExcess()
 		}
 	}
@@ -205,7 +217,7 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 }
 
 // plainCodes is how encoding 1 writes the codes that the last release lacked.
-var plainCodes = map[Code]Code{wrongAsset: invalid, UnknownOwner: invalid, closed: noAccount, frozen: denied, reserved: denied, overLimit: denied}
+var plainCodes = map[Code]Code{wrongAsset: invalid, UnknownOwner: invalid, closed: noAccount, frozen: denied, reserved: denied, overLimit: denied, needsApproval: denied}
 
 func (l *Ledger) command(data []byte) (Code, []byte) {
 	c, ok := Decode(data)
@@ -225,6 +237,8 @@ func (l *Ledger) command(data []byte) (Code, []byte) {
 		code = denied
 	case c.Turn != nil:
 		code = l.runLine(c)
+	case c.Approves != nil && c.valid(l.version):
+		code = l.approve(c)
 	case c.valid(l.version):
 		paid := l.asPaid(c)
 		if code = l.referenced(c); code == OK && l.version >= 4 {

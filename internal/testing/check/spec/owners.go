@@ -29,7 +29,7 @@ func sight(e record.Entry, owner string) byte {
 	switch c, _ := Decode(e.Command); {
 	case e.Kind != record.KindCommand:
 		return 2
-	case c.Op == OpLegs && e.Submitter != owner:
+	case c.Op == OpLegs && Sender(e) != owner:
 		return 1
 	}
 	return 0

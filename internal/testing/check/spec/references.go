@@ -1,6 +1,9 @@
 package spec
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 const blockSize = 64
 
@@ -84,11 +87,12 @@ func (l *Ledger) referenced(c Command) Code {
 func (l *Ledger) keepRefusal(c Command, code Code) {
 	hadItsTurn := c.Turn == nil || l.done != 0
 	switch {
-	case l.version < 5 || c.Under == nil || c.Under.Text == "" || slices.Contains([]Code{Duplicate, referenceReused, outOfTurn}, code):
+	case l.version < 5 || c.Under == nil || c.Under.Text == "" || c.Approves != nil || slices.Contains([]Code{Duplicate, referenceReused, outOfTurn, Waiting}, code):
 	case code == OK && l.version >= 6:
 		delete(l.meet(l.submitter).refused, c.Under.Text)
 	case code == OK, code == displaced && (l.version < 6 || !hadItsTurn):
 	case l.version >= 6:
+		l.endWait(l.waitUnder(l.submitter, c.Under.Text))
 		l.meet(l.submitter).refused[c.Under.Text] = refusal{entry: l.index}
 	default:
 		refused := l.meet(l.submitter).refused
@@ -129,6 +133,10 @@ func (l *Ledger) spendTexts(c Command) Code {
 }
 
 func (l *Ledger) once(c Command) Code {
+	if w := l.waitUnder(l.submitter, c.Under.Text); w != nil {
+		l.entry = w.entry
+		return cmp.Or(when(w.essence == c.essence(), Waiting), referenceReused)
+	}
 	forgotten := c.Under.Date != NoDate && c.Under.Date <= l.Floor(l.submitter, latest)
 	switch known := l.Booking(l.submitter, c.Under.Text, latest); {
 	case known != nil && known.essence == c.essence():
@@ -145,6 +153,13 @@ func (l *Ledger) once(c Command) Code {
 	case l.isDisplaced(c):
 		return displaced
 	}
+	if code := l.bookUnder(c); code != needsApproval {
+		return code
+	}
+	return l.beginWait(c)
+}
+
+func (l *Ledger) bookUnder(c Command) Code {
 	code := l.execute(c)
 	if code == OK {
 		l.remember(&Booking{Reference: *c.Under, Index: l.index, essence: c.essence(), newest: max(c.Under.Date, l.time)})

@@ -42,6 +42,10 @@ func (l *Ledger) execute(c Command) Code {
 		return l.define(c)
 	case OpSpend:
 		return l.spendTexts(c)
+	case OpApprover:
+		return l.setApprover(c)
+	case OpReject:
+		return l.reject(c)
 	case OpBeginFile:
 		return l.beginFile(c)
 	case OpBeginRun:
@@ -122,7 +126,7 @@ func (l *Ledger) open(c Command) Code {
 		code = l.route(Leg{From: c.From}, &a)
 	}
 	if code == OK && total > 0 {
-		code = l.debit(c.From, total)
+		code = cmp.Or(l.debit(c.From, total), l.consentToDebit(c.From, total))
 	}
 	if code != OK {
 		return code
@@ -165,7 +169,7 @@ func (l *Ledger) transfer(leg Leg) Code {
 	if code := l.route(leg, l.now(leg.To)); code != OK {
 		return code
 	}
-	if code := cmp.Or(l.debit(leg.From, leg.Amount), l.credit(leg.To, leg.Amount)); code != OK {
+	if code := cmp.Or(l.debit(leg.From, leg.Amount), l.credit(leg.To, leg.Amount), l.consentToDebit(leg.From, leg.Amount)); code != OK {
 		return code
 	}
 	l.spend(leg.From, leg.Amount)
@@ -209,6 +213,14 @@ func (l *Ledger) legs(legs []Leg) Code {
 	}
 	l.leg = 0
 	for _, number := range named {
+		if owed := debits[number] - credits[number]; owed > 0 && l.consentToDebit(number, owed) != OK {
+			l.leg = cmp.Or(l.leg, firstLeg[number])
+		}
+	}
+	if l.leg != 0 {
+		return needsApproval
+	}
+	for _, number := range named {
 		net := credits[number] - debits[number]
 		if net < 0 {
 			l.spend(number, -net)
@@ -228,10 +240,12 @@ func (l *Ledger) hold(c Command) Code {
 			own++
 		}
 	}
-	if code := cmp.Or(l.debit(c.From, c.Amount), when(!sum(l.now(c.From).Held, c.Amount).IsInt64(), overflow), l.size(c.Amount), when(own >= l.bound("holds"), full)); code != OK {
+	if code := cmp.Or(l.debit(c.From, c.Amount), when(!sum(l.now(c.From).Held, c.Amount).IsInt64(), overflow), l.size(c.Amount), when(own >= l.bound("holds"), full),
+		l.consentToDebit(c.From, c.Amount)); code != OK {
 		return code
 	}
 	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number, Named: l.version >= 4}
+	h.approved = l.isApproving(l.now(c.From)) || l.underApprovedMandate(c.From)
 	l.holds[l.index], l.standing = l.holds[l.index].with(l.index, h), append(l.standing, h)
 	l.meet(l.submitter)
 	l.spend(c.From, c.Amount)
@@ -249,6 +263,9 @@ func (l *Ledger) settle(c Command) Code {
 	code := when(l.submitter != h.Placer && l.submitter != l.now(h.To).Owner && l.submitter != l.issuer, denied)
 	if c.Op == OpPost {
 		code = cmp.Or(when(l.submitter != h.Placer, denied), when(c.Number > h.Amount, overLimit), state(l.now(h.From), l.now(h.To), "", c.In), l.room(h.To, c.Number))
+		if !h.approved {
+			code = cmp.Or(code, l.consentTo(l.now(h.From), c.Number))
+		}
 	}
 	if code == OK {
 		l.end(h)
@@ -299,10 +316,10 @@ func (l *Ledger) mandate(c Command) Code {
 	if c.Number > 0 {
 		left, code = &c.Number, cmp.Or(code, when(l.mandates[g].at(latest) == nil && granted >= l.bound("mandates"), full))
 	}
-	if code != OK {
+	if code = cmp.Or(code, l.consentTo(a, c.Number)); code != OK {
 		return code
 	}
-	if left != nil {
+	if l.approvedMandates[g] = l.isApproving(a); left != nil {
 		l.meet(a.Owner)
 		l.meet(c.Name)
 	}
@@ -323,7 +340,7 @@ func (l *Ledger) payBack(c Command) Code {
 	if payment == nil || payment.essence != (Command{Op: OpTransfer, Leg: c.Leg, Under: &c.Earlier}).essence() {
 		return noPayment
 	}
-	code := cmp.Or(when(c.Number > c.Amount-payment.returned, overLimit), state(payee, payer, "", c.In), funds(payee, c.Number), l.credit(c.From, c.Number))
+	code := cmp.Or(when(c.Number > c.Amount-payment.returned, overLimit), state(payee, payer, "", c.In), funds(payee, c.Number), l.credit(c.From, c.Number), l.consentTo(payee, c.Number))
 	if code == OK {
 		payment.returned += c.Number
 		l.move(c.To, -c.Number, 0)
@@ -338,6 +355,10 @@ func (l *Ledger) control(c Command) Code {
 		return code
 	}
 	if code := cmp.Or(when(a.Closed, closed), holding(a, c.In), when(c.Op == OpClose && (a.Balance != 0 || a.Held != 0), notEmpty)); code != OK {
+		return code
+	}
+	raises := func(threshold int64) bool { return c.Op == OpLimit && c.Number > max(a.Credit, threshold) }
+	if code := l.consent(ruled{asset: a.Asset, ofAsset: true}, raises); code != OK {
 		return code
 	}
 	l.touch(c.Account, func(a *record.Account) {

@@ -97,7 +97,7 @@ func (p *player) drawLine() spec.Command {
 	if earlier.Op != 0 && oneIn(2) {
 		c = earlier
 	}
-	c.Plain, c.After = false, 0
+	c.Plain, c.After, c.Approves = false, 0, nil
 	if oneIn(2) {
 		number := &spec.Reference{Text: fmt.Sprint(1 + rand.Uint32()), Date: spec.NoDate}
 		padded := number

@@ -88,6 +88,12 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		if s := t.refused.any(); s.user != nil {
 			return t.users[s.user.Name], drawRetry(s)
 		}
+	case 6:
+		return t.drawApprover()
+	case 7, 8, 9:
+		if s := t.waiting.any(); s.user != nil {
+			return anyOf(t.Alice, t.Bob, t.Alice, t.Bob, t.Admin), drawVerdict(s)
+		}
 	}
 	user := anyOf(t.Alice, t.Bob)
 	c := spec.Command{Op: spec.OpTransfer, Leg: t.drawLeg(user)}
@@ -138,6 +144,26 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 // drawRetry tries a refused reference again, mostly for less. It names that refusal, which may not be the last, or another.
 func drawRetry(s sent) spec.Command {
 	s.After, s.Amount = anyOf(s.index, s.index, s.index, s.After, 0), anyOf(s.Amount, 1, 1)
+	return s.Command
+}
+
+// drawApprover sets or removes that of each client's last account, or of the euros. No command that a schedule needs booked is from those.
+func (t *Traffic) drawApprover() (*User, spec.Command) {
+	c := spec.Command{Op: spec.OpApprover, Under: &spec.Reference{Text: fmt.Sprintf("rule %x", rand.Uint64()), Date: time.Now().UnixMilli()}}
+	if !oneIn(4) {
+		c.Name, c.Amount, c.Number = anyOf("alice", "bob", "alice", "bob", "alise"), rand.Int64N(300), 1+rand.Int64N(5000)
+	}
+	user := anyOf(t.Alice, t.Bob, t.Admin)
+	c.Account = map[*User]uint64{t.Alice: ofAlice + accountsEach - 1, t.Bob: ofBob + accountsEach - 1, t.Admin: issuingEuros}[user]
+	return user, c
+}
+
+// drawVerdict approves a command that has waited, approves one that differs, or rejects it.
+func drawVerdict(s sent) spec.Command {
+	if oneIn(5) {
+		return spec.Command{Op: spec.OpReject, Account: s.index}
+	}
+	s.Approves, s.After, s.Turn, s.Amount = &spec.Approval{Entry: s.index, Submitter: s.user.Name}, 0, nil, s.Amount+anyOf[int64](0, 0, 0, 0, 1)
 	return s.Command
 }
 
@@ -224,6 +250,12 @@ func (t *Traffic) anyBooked() sent {
 func (t *Traffic) note(s sent, code spec.Code) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if s.Approves != nil { // From here on it stands for the command that it approves.
+		s.user, s.Approves = t.users[s.Approves.Submitter], nil
+	}
+	if code == spec.Waiting {
+		t.waiting.add(s, 3)
+	}
 	if code != spec.OK {
 		if s.Under != nil && code != spec.Duplicate {
 			t.refused.add(s, 10)

@@ -51,6 +51,9 @@ const (
 	LedgerServiceGetMandateProcedure = "/tally.v1.LedgerService/GetMandate"
 	// LedgerServiceGetAssetProcedure is the procedure name of the LedgerService's GetAsset RPC.
 	LedgerServiceGetAssetProcedure = "/tally.v1.LedgerService/GetAsset"
+	// LedgerServiceListApprovalsProcedure is the procedure name of the LedgerService's ListApprovals
+	// RPC.
+	LedgerServiceListApprovalsProcedure = "/tally.v1.LedgerService/ListApprovals"
 	// LedgerServiceCheckBranchProcedure is the procedure name of the LedgerService's CheckBranch RPC.
 	LedgerServiceCheckBranchProcedure = "/tally.v1.LedgerService/CheckBranch"
 )
@@ -147,6 +150,13 @@ var (
 			Procedure:  LedgerServiceGetAssetProcedure,
 		}
 	})
+	ledgerServiceListApprovalsSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tallyv1.File_tally_v1_ledger_proto.Services().ByName("LedgerService").Methods().ByName("ListApprovals"),
+			Procedure:  LedgerServiceListApprovalsProcedure,
+		}
+	})
 	ledgerServiceCheckBranchSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -185,6 +195,8 @@ type LedgerServiceClient interface {
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
 	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
+	// ListApprovals returns the commands that wait for an approver, oldest first: those that the caller has sent or may approve.
+	ListApprovals(context.Context, *tallyv1.ListApprovalsRequest) (*tallyv1.ListApprovalsResponse, error)
 	// CheckBranch says whether a certificate is a valid one of the caller's own owner, as that of its branch must be.
 	CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error)
 }
@@ -244,6 +256,8 @@ type LedgerServiceHandler interface {
 	GetMandate(context.Context, *tallyv1.GetMandateRequest) (*tallyv1.GetMandateResponse, error)
 	// GetAsset returns an asset's decimal places, to any caller. It needs version 6 of the ledger.
 	GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error)
+	// ListApprovals returns the commands that wait for an approver, oldest first: those that the caller has sent or may approve.
+	ListApprovals(context.Context, *tallyv1.ListApprovalsRequest) (*tallyv1.ListApprovalsResponse, error)
 	// CheckBranch says whether a certificate is a valid one of the caller's own owner, as that of its branch must be.
 	CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error)
 }
@@ -266,6 +280,7 @@ func RegisterLedgerServiceHandler(server *connect.Server, svc LedgerServiceHandl
 		connect.Method{Spec: ledgerServiceGetHoldSpec(), Handler: adapter.getHold},
 		connect.Method{Spec: ledgerServiceGetMandateSpec(), Handler: adapter.getMandate},
 		connect.Method{Spec: ledgerServiceGetAssetSpec(), Handler: adapter.getAsset},
+		connect.Method{Spec: ledgerServiceListApprovalsSpec(), Handler: adapter.listApprovals},
 		connect.Method{Spec: ledgerServiceCheckBranchSpec(), Handler: adapter.checkBranch},
 	)
 }
@@ -338,6 +353,10 @@ func (UnimplementedLedgerServiceHandler) GetMandate(context.Context, *tallyv1.Ge
 
 func (UnimplementedLedgerServiceHandler) GetAsset(context.Context, *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.GetAsset is not implemented")
+}
+
+func (UnimplementedLedgerServiceHandler) ListApprovals(context.Context, *tallyv1.ListApprovalsRequest) (*tallyv1.ListApprovalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tally.v1.LedgerService.ListApprovals is not implemented")
 }
 
 func (UnimplementedLedgerServiceHandler) CheckBranch(context.Context, *tallyv1.CheckBranchRequest) (*tallyv1.CheckBranchResponse, error) {
@@ -447,6 +466,14 @@ func (c *ledgerServiceClient) GetMandate(ctx context.Context, req *tallyv1.GetMa
 func (c *ledgerServiceClient) GetAsset(ctx context.Context, req *tallyv1.GetAssetRequest) (*tallyv1.GetAssetResponse, error) {
 	var res tallyv1.GetAssetResponse
 	if err := c.client.CallUnary(ctx, ledgerServiceGetAssetSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *ledgerServiceClient) ListApprovals(ctx context.Context, req *tallyv1.ListApprovalsRequest) (*tallyv1.ListApprovalsResponse, error) {
+	var res tallyv1.ListApprovalsResponse
+	if err := c.client.CallUnary(ctx, ledgerServiceListApprovalsSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -608,6 +635,18 @@ func (h ledgerServiceHandler) getAsset(ctx context.Context, _ connect.Spec, stre
 		return err
 	}
 	res, err := h.svc.GetAsset(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h ledgerServiceHandler) listApprovals(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tallyv1.ListApprovalsRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.ListApprovals(ctx, &req)
 	if err != nil {
 		return err
 	}

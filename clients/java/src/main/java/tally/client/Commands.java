@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tally.v1.LedgerCommandOuterClass.ApproverCommand;
 import tally.v1.LedgerCommandOuterClass.BeginRunCommand;
 import tally.v1.LedgerCommandOuterClass.LedgerCommand;
 import tally.v1.LedgerCommandOuterClass.LedgerCommand.KindCase;
@@ -51,6 +52,9 @@ final class Commands {
   static final int IN_ASSETS = 24;
   static final int DEFINE = 25;
   static final int OPEN_TO_BE_INVITED = 26;
+  static final int APPROVER = 28;
+  static final int APPROVE = 29;
+  static final int REJECT = 30;
   private static final int ENCODING = 2;
   private static final int MAX_OPEN = 100_000;
   private static final int MAX_LEGS = 10_000;
@@ -81,7 +85,11 @@ final class Commands {
     if (c.hasRunLine()) {
       out.u8(RUN_LINE).u64(c.getRunLine().getRun()).u32(c.getRunLine().getTurn()).u32(c.getRunLine().getPlace());
     }
-    if (c.hasReference()) {
+    if (c.hasApprove()) {
+      check(c.hasReference() && c.getAfter() == 0 && !c.hasRunLine(), "approve needs a reference, names no refusal and is no line");
+      out.u8(APPROVE).u64(need(c.getApprove(), "entry")).text(Checks.name("the submitter", c.getApprove().getSubmitter()))
+          .text(Checks.reference("the reference", c.getReference().getText())).u64(Checks.date(date(c.getReference().getDate())));
+    } else if (c.hasReference()) {
       referenced(out, Checks.reference("the reference", c.getReference().getText()), date(c.getReference().getDate()), c.getAfter());
     }
     return out.raw(operation.toArray()).toBytes();
@@ -111,6 +119,8 @@ final class Commands {
       case RESERVE -> range(out, c.getReserve()).u8(0);
       case RELEASE -> range(out, c.getRelease()).u8(1);
       case DEFINE -> out.u8(DEFINE).text(Checks.asset(c.getDefine().getAsset())).u8(decimals(need(c.getDefine(), "decimals")));
+      case APPROVER -> approver(out.u8(APPROVER).u64(need(c.getApprover(), "account")), c.getApprover());
+      case REJECT -> out.u8(REJECT).u64(need(c.getReject(), "entry"));
       case OPAQUE -> out.u8(NOTE).text(Checks.unicode("the text", c.getOpaque()));
       case BEGIN_RUN -> beginRun(out, c.getBeginRun());
       case CLOSE_BATCH -> out.u8(CLOSE_BATCH).text(Checks.reference("the batch", c.getCloseBatch().getBatch()));
@@ -173,6 +183,13 @@ final class Commands {
   private static Encoder payBack(Encoder out, ReturnCommand m) {
     out.u8(RETURN).text(Checks.name("the submitter", m.getSubmitter())).text(Checks.reference("payment_reference", m.getPaymentReference()));
     return inAsset(amounts(out.u64(Checks.date(date(m.getPaymentDate()))), m, "paid").u64(amount(m, "amount", 1)), m.getAsset());
+  }
+
+  private static Encoder approver(Encoder out, ApproverCommand m) {
+    if (m.getName().isEmpty() && !m.hasThreshold() && m.getTimeout().isEmpty()) {
+      return out.text("").u64(0).u64(0);
+    }
+    return out.text(Checks.name("the approver", m.getName())).u64(amount(m, "threshold", 0)).u64(timeout(m.getTimeout()));
   }
 
   private static Encoder range(Encoder out, RangeCommand m) {

@@ -24,15 +24,16 @@ final class Movements {
     Instant time = Instant.ofEpochMilli(timeMs);
     if (entry == null) {
       return new Movement(account, index, time, line.getChange(), line.getBalance(), line.getHeld(),
-          true, "", "", OptionalLong.empty(), ByteString.EMPTY);
+          true, "", "", OptionalLong.empty(), ByteString.EMPTY, "");
     }
     Decoder in = new Decoder(entry.getCommand()).skip(1);
     int operation = in.u8();
     if (operation == FILE_LINE || operation == Commands.RUN_LINE) {
       operation = in.skip(operation == FILE_LINE ? FILE_LINE_HEAD : RUN_LINE_HEAD).u8();
     }
+    String requester = operation == Commands.APPROVE ? in.skip(Long.BYTES).text() : "";
     String reference = "";
-    if (operation == Commands.REFERENCED || operation == Commands.RETRY) {
+    if (operation == Commands.APPROVE || operation == Commands.REFERENCED || operation == Commands.RETRY) {
       reference = in.skip(operation == Commands.RETRY ? Long.BYTES : 0).text();
       operation = in.skip(Long.BYTES).u8();
     }
@@ -40,7 +41,7 @@ final class Movements {
       operation = in.u8();
     }
     return new Movement(account, index, time, line.getChange(), line.getBalance(), line.getHeld(),
-        false, entry.getSubmitter(), reference, counterparty(account, operation, in, entry.getResult()), entry.getAttachment());
+        false, entry.getSubmitter(), reference, counterparty(account, operation, in, entry.getResult()), entry.getAttachment(), requester);
   }
 
   private static OptionalLong counterparty(long account, int operation, Decoder in, ByteString result) throws ProofException {

@@ -11,7 +11,8 @@ import tally.verify.SavedEntry;
 public final class Receipt {
   private static final List<String> CODES = List.of("ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow",
       "full", "duplicate", "reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit",
-      "no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner");
+      "no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner",
+      "waiting", "needs_approval", "not_waiting");
 
   private final SavedEntry entry;
   private final ByteString result;
@@ -39,6 +40,8 @@ public final class Receipt {
         case "too_old":
           throw new UnknownOutcomeException("too_old: the ledger has forgotten references of that date; look for it in the account's movements",
               entry.id());
+        case "waiting":
+          throw new WaitingException(in.u64());
         case "reference_reused":
           throw new RefusedException(code, "entry " + in.u64() + " booked something else under this reference", new Receipt(entry, result, own));
         default:

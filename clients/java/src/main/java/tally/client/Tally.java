@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import tally.v1.Ledger.ListApprovalsResponse;
 import tally.v1.LedgerCommandOuterClass.LedgerCommand;
 import tally.verify.Trust;
 
@@ -70,6 +73,7 @@ public final class Tally implements AutoCloseable {
    * Books a payment, or finds that it was booked before.
    *
    * @throws RefusedException if the ledger refused it
+   * @throws WaitingException if it waits for an approver
    * @throws RetryableException if it was never sent
    * @throws UnknownOutcomeException if it may be booked, also after an interrupt
    * @throws UnverifiedException if it was not sent because the client has seen two histories
@@ -99,6 +103,23 @@ public final class Tally implements AutoCloseable {
   /** As {@link #execute(LedgerCommand, UUID)}, without blocking. */
   public CompletableFuture<Receipt> executeAsync(LedgerCommand command, UUID id) {
     return send(command, id).future;
+  }
+
+  /** Lists the commands that wait and that you have sent or may approve, oldest first, on the word of two voters. */
+  public List<Waiting> approvals() throws TallyException {
+    List<Waiting> found = new ArrayList<>();
+    ListApprovalsResponse page = ListApprovalsResponse.getDefaultInstance();
+    do {
+      long start = page.getNext();
+      page = nodes.askTwoVoters(Deadline.after(timeout), node -> Waiting.read(node, start));
+      page.getWaitingList().forEach(each -> found.add(Waiting.of(each)));
+    } while (page.hasNext());
+    return found;
+  }
+
+  /** Books exactly that command, as {@code execute(waiting.command())} does. To reject it, execute a {@code RejectCommand} with its entry. */
+  public Receipt approve(Waiting waiting) throws TallyException {
+    return execute(waiting.command());
   }
 
   private Call send(Payment payment, UUID id) {
