@@ -157,7 +157,7 @@ func (f *forecast) walk(booked []bool) (problems []Problem) {
 		payments, known := paymentsOf(command)
 		_, held := command.(ledger.Hold)
 		if code, detail := f.pay(accounts, payments, held, judgeFunds); code != ledger.OK {
-			problems = append(problems, Problem{int(line.Row), code, detail})
+			problems = append(problems, Problem{line.Row, code, detail})
 		}
 		judgeFunds = judgeFunds && known
 	}
