@@ -48,9 +48,10 @@ func TestARefusedStartWritesNothing(t *testing.T) {
 		"another cluster's folder":    {a, "voter", []string{"--data", foreign}, "cluster"},
 		"the same for a learner":      {learner, "learner", []string{"--data", foreign}, "cluster"},
 		"another voter's folder":      {a, "voter", []string{"--data", b.DataDir}, "is that of voter b"},
-		"a voter's folder, as notary": {notary, "notary", []string{"--data", b.DataDir}, "missing or damaged"},
+		"a voter's folder, as notary": {notary, "notary", []string{"--data", b.DataDir}, "is that of b"},
 		"marks in the data folder":    {a, "voter", []string{"--mark-dir", filepath.Join(a.DataDir, "marks")}, "outside the data folder"},
-		"another role":                {a, "learner", []string{"--data", learner.DataDir}, "cannot run as"},
+		"another role":                {a, "learner", nil, "cannot run as"},
+		"another role and folder":     {a, "learner", []string{"--data", learner.DataDir}, "is that of learner-1"},
 		"an address in use":           {a, "voter", []string{"--data", b.DataDir, "--listen", c.Notaries[1].Address}, "running already"},
 	} {
 		folders := []string{a.Dir, b.Dir, learner.Dir, notary.Dir, foreign, a.MarkDir, b.MarkDir}

@@ -67,10 +67,13 @@ func (a *app) nodeCommand(role pki.Roles, command *cobra.Command) *cobra.Command
 		if err := override(settingFlags(role, &settings), command.Flags()); err != nil {
 			return err
 		}
-		if role == pki.Voter {
-			if err := datafolder.CheckNotAstray(usual, settings.Data); err != nil {
-				return err
-			}
+		if role == pki.Voter { // Its signing keys show whose folder it is.
+			err = datafolder.CheckNotAstray(usual, settings.Data)
+		} else if settings.Data != usual {
+			err = datafolder.CheckOwner(usual, settings, true)
+		}
+		if err != nil {
+			return err
 		}
 		return a.runNode(command.Context(), role, settings, usual, options)
 	}
