@@ -16,7 +16,7 @@ import (
 func main() {
 	debug.SetGCPercent(1600) // a run's heap is tiny, and all garbage
 	root := &cobra.Command{Use: "tally-sim", Short: "Run the consensus core, verifier and read gate through seeded faults", SilenceUsage: true}
-	root.AddCommand(runCommand(), replayCommand(), plantCommand())
+	root.AddCommand(runCommand(), replayCommand(), plantCommand(), votesCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}
