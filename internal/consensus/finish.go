@@ -70,6 +70,9 @@ func (c *Core) countLeft(top order) (left uint64) {
 				left += uint64(b.Run.Len()) - 1
 			}
 		}
+		for _, b := range c.lane(boot).strays { // A lost vote may have taken either branch.
+			left += uint64(b.Run.Len() * count(top.lanes[i] < b.Number))
+		}
 	}
 	if laterTerm {
 		return max(left, 1)
