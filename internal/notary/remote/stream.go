@@ -30,6 +30,7 @@ type stream struct {
 	conn    *transport.Conn
 	in      *bufio.Reader
 	buffer  []byte
+	awaited time.Time // when the deadline was last set
 	old     bool
 	release func() bool // unties it from the client's life
 
@@ -99,7 +100,9 @@ func (s *stream) send(head, body []byte) {
 }
 
 func (s *stream) Receive() (notary.Reply, error) {
-	_ = s.conn.SetReadDeadline(time.Now().Add(streamSilence)) // The read fails if the connection is closed.
+	if now := time.Now(); now.Sub(s.awaited) > streamSilence/8 { // Each deadline resets a timer of the runtime.
+		_, s.awaited = s.conn.SetReadDeadline(now.Add(streamSilence)), now // The read fails if the connection is closed.
+	}
 	raw, err := frame.Read(s.in, s.buffer, maxFrame)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = errSilent

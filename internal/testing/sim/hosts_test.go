@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ type hosts struct {
 	threads  bool                  // a voter's threads stop one by one, as on a virtual machine, and seldom all together
 	sync     [verify.Seats]time.Duration
 	call     [verify.Seats]time.Duration // to the notary and back
+	ticket   time.Duration               // likewise, with no sync there
 
 	stopped  [verify.Seats][stages]time.Duration // until when
 	intake   [verify.Seats][]verify.Entry
@@ -37,16 +39,16 @@ type timed struct {
 	from       [verify.Seats]bool // the voters that send its receipt
 }
 
-const hostStep = ms / 4
+const hostStep, usualCall = ms / 4, 2 * ms
 
 func newHosts(t testing.TB, threads bool, withheld ...float64) *hosts {
 	t.Helper()
 	h := &hosts{
-		bench:   newPacedBench(t, time.Hour, 12*ms, 22*ms, 28*ms, (*world).foundNotaries),
-		threads: threads, withheld: [verify.Seats]float64(withheld), commands: map[verify.ID]*timed{},
+		bench:  newPacedBench(t, time.Hour, 12*ms, 22*ms, 28*ms, (*world).foundNotaries),
+		ticket: ms, threads: threads, withheld: [verify.Seats]float64(withheld), commands: map[verify.ID]*timed{},
 	}
 	for seat, m := range h.machines {
-		h.sync[seat], h.call[seat], m.notary.latency = ms, 2*ms, ms/4
+		h.sync[seat], h.call[seat], m.notary.latency = ms, usualCall, ms/4
 		h.starve(seat)
 		h.send(seat)
 		h.serve(seat)
@@ -100,7 +102,7 @@ func (h *hosts) send(region int) {
 // serve does what a voter does around its core.
 func (h *hosts) serve(seat int) {
 	m, left := h.machines[seat], func(stage int) time.Duration { return max(h.stopped[seat][stage]-h.now, 0) }
-	m.leastSync, m.notary.least = h.sync[seat]+left(syncing), (h.call[seat]+left(calling))/2
+	m.leastSync, m.notary.least, m.notary.sync = h.sync[seat]+left(syncing), (h.call[seat]+left(calling))/2, usualCall-h.ticket
 	if from, _ := m.core.BatchDue(); m.running() && left(reading) == 0 && len(h.intake[seat]) > 0 && h.now >= from && m.core.Accepting() == nil {
 		h.submit(m, h.intake[seat]...)
 		h.intake[seat] = nil
@@ -201,23 +203,24 @@ func BenchmarkBusyHosts(bm *testing.B) {
 }
 
 func TestAStarvedVoterCostsNoMoreThanADeadOne(t *testing.T) {
-	t.Skip("PORT: its bounds date from before batches and proposals waited for the notary, and are missed now")
 	t.Parallel()
 	for name, withheld := range map[string][]float64{"the leader": {.35, 0, 0}, "the near follower": {0, .35, 0}, "the far follower": {0, 0, .35}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			h := newHosts(t, true, withheld...)
-			h.measure(4 * time.Second)
-			// The way round the triangle takes 31 ms, a cut 1, a sync and a call of the notary 4, and one in front of them 1.
-			if w := h.watch(4 * time.Second); slices.Max(w.regions[:]) > 37*ms || w.terms > 0 {
-				t.Errorf("the regions' p99 are %v, with %d changes of term", w.regions, w.terms)
-			}
-		})
+		for _, ticket := range []time.Duration{0, ms} {
+			t.Run(fmt.Sprint(name, ", with tickets of ", ticket), func(t *testing.T) {
+				t.Parallel()
+				h := newHosts(t, true, withheld...)
+				h.ticket = ticket
+				h.measure(4 * time.Second)
+				// The way round the triangle takes 31 ms, a cut 1, a sync and a call of the notary 4, and one in front of them 1.
+				if w := h.watch(4 * time.Second); slices.Max(w.regions[:]) > 37*ms+ticket || w.terms > 0 {
+					t.Errorf("the regions' p99 are %v, with %d changes of term", w.regions, w.terms)
+				}
+			})
+		}
 	}
 }
 
 func TestAStarvedVotersOwnCommandsHoldUpNoOthers(t *testing.T) {
-	t.Skip("PORT: its bounds date from before batches and proposals waited for the notary, and are missed now")
 	t.Parallel()
 	h := newHosts(t, true, 0, 0, .35)
 	h.pace = 2 * ms

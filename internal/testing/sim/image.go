@@ -11,14 +11,15 @@ import (
 
 // image is a snapshot of a machine's memory and disk: its mark, its process, and the messages that it has not read yet.
 type image struct {
-	at       time.Duration
-	disk     disk
-	host     host
-	lostTime time.Duration
-	process  *process // nil if it was down
-	unread   []consensus.Envelope
-	whole    []verify.PublicKey
-	said     int // how much the voters had said then
+	at        time.Duration
+	disk      disk
+	host      host
+	lostTime  time.Duration
+	process   *process // nil if it was down
+	unread    []consensus.Envelope
+	whole     []verify.PublicKey
+	said      int // how much the voters had said then
+	permitted int // and how much this one had signed under permits
 
 	notary *notaryHost
 	former former
@@ -33,7 +34,7 @@ func (m *machine) mayTakeImage() bool {
 }
 
 func (m *machine) takeImage() *image {
-	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former, whole: slices.Clip(m.whole), said: len(m.w.said)}
+	i := &image{at: m.w.now, disk: m.disk.copy(), host: m.host, lostTime: m.lostTime, notary: m.notary, former: m.former, whole: slices.Clip(m.whole), said: len(m.w.said), permitted: len(m.permitted)}
 	if m.process != nil {
 		i.process = m.clone()
 	}
@@ -74,7 +75,9 @@ func (m *machine) revertTo(i *image) {
 		w.after(0, m.start)
 		return
 	}
-	m.process = i.process.clone()
+	if m.process = i.process.clone(); m.core.Disk().Permit == 0 {
+		m.undone = append(m.undone, m.permitted[i.permitted:]...)
+	}
 	if m.syncing {
 		m.sync()
 	}

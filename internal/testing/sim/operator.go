@@ -97,8 +97,12 @@ func (w *world) callRoll(named, current []*machine, epoch verify.Epoch) {
 			continue
 		}
 		// A revived disk is proven by its mark, so the permit is safe and is still given. But the word "no copy has run" is false of it.
-		if len(slices.DeleteFunc(slices.Clone(current), func(m *machine) bool { return slices.Contains(m.byCopy, tail.Chain) })) < 2 {
-			w.note("certificates that a copy signed", tail.Term, tail.Slot)
+		// So is "not restored" of one that has gone back to before the permit that it signed under.
+		untrue := func(m *machine) bool {
+			return slices.Contains(m.byCopy, tail.Chain) || slices.Contains(m.undone, tail.Chain)
+		}
+		if len(slices.DeleteFunc(slices.Clone(current), untrue)) < 2 {
+			w.note("certificates that a copy or an earlier life signed", tail.Term, tail.Slot)
 			continue
 		}
 		w.fail("veto", "two current disks cannot account for the certificate of %d.%d", tail.Term, tail.Slot)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/consensus"
+	"tally/internal/consensus/position"
 	"tally/internal/notary"
 	"tally/internal/recovery/rollback"
 )
@@ -196,4 +197,47 @@ func TestADiskMovesItsRecordOnlyOnceAQuorumMayCountOnIt(t *testing.T) {
 	permit.Keys[a] = m.core.Disk().Key
 	m.step(func(consensus.Clock) { must(0, m.core.Resume(permit)) })
 	wantVerdict(notary.Stale)
+}
+
+// A rebooted voter learns a decision, and signs it under a permit. It then goes back to between the two, so its disk holds all that it has said.
+// A roll call rightly vetoes: the voter was restored, and its notary refuses its next start.
+func TestAVoterThatHasForgottenItsPermitIsNotCurrent(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, time.Hour, 12*ms, 22*ms, 28*ms, withNotaries(ms), func(w *world) { w.noCounts = true })
+	idle := s.report(c).Certified
+	s.runUntil(s.now+time.Second, func() bool { return s.report(c).Certified != idle })
+	s.pass(50 * ms)
+	away, goer, other := s.machines[a], s.machines[b], s.machines[c]
+	decided := consensus.Decided{At: position.Of(s.report(b).Certified).Plus(1), Value: consensus.Value{Now: s.trueTime()}}
+	away.halt()
+	for _, m := range []*machine{goer, other} {
+		m.disk.synced = len(m.disk.writes)
+		s.reboot(m)
+		m.start()
+	}
+	s.pass(5 * ms)
+	goer.deliver(other.identity, decided)
+	other.deliver(goer.identity, decided)
+	s.pass(20 * ms)
+	before, certified := goer.takeImage(), len(s.truth.certified)
+	s.resume(goer)
+	if !s.runUntil(s.now+time.Second, func() bool { return len(s.truth.certified) > certified }) {
+		t.Fatalf("nothing was certified under the permit:\n%s", s.describe())
+	}
+	other.halt()
+	goer.revertTo(before)
+	switchOn(away)
+	s.pass(5 * ms)
+	tail := s.truth.certified[certified]
+	if goer.core.Accounts(tail) || away.core.Accounts(tail) || goer.whole == nil {
+		t.Fatal("a disk accounts for the certificate, or has forgotten more than its permit, so this tests nothing")
+	}
+	both := []*machine{away, goer}
+	if s.callRoll(both, both, s.report(b).Membership.Epoch); s.result.Promise != "" {
+		t.Fatalf("%s: %s", s.result.Promise, s.result.Detail)
+	}
+	goer.crash()
+	if goer.start(); !goer.core.Disk().Lost {
+		t.Errorf("its notary has not refused it:\n%s", s.describe())
+	}
 }

@@ -1,0 +1,66 @@
+# One durable step for a receipt
+
+Times are in ms. Claims are measured unless they say "reasoned".
+
+## The problem
+Since [sim-1](bugs/sim-1.md) a batch, a proposal and the votes each waited for a sync and a notary, and each of those also waited behind the one in hand.
+On [separate machines](where-the-time-goes.md) the notary's stage took 12 to 17 where its parts take 3, and the stage `cut` held a second sync and call.
+A batch and a proposal need only be *unique*, which takes no disk.
+
+## The model
+`tally-sim votes` searches every history of one slot. It asks whether two histories look alike afterwards, though one has certified what the other's disks lack or contradict. If so, every rule of recovery forks or stops.
+
+| design | states | must fork or stop after |
+|---|---|---|
+| `drafts`, as in 8b2565ed | 2.2 million | never |
+| `at-once`: name batches, and propose at once | 12.7 | the leader goes back, and one more fault |
+| `after-the-leader`: followers vote at once, and release on its signature | 5.8 | the leader goes back, and is then down or rebooted. "I never released" proves nothing, since a follower can go back too |
+| `after-the-leader-shown`: its notary also shows the value | 5.8 | the leader goes back, and is then down |
+| `one-follower-at-once` | 3.7 | never, but only the leader's region gains. Not built |
+| **`tickets`** | 6.6 | **never** |
+| `tickets-of-any-life`: a lane outlives its notary's process | 38 | the leader goes back, and its notary is emptied |
+| `notary-keeps-the-vote`, beside the sync | 6.0 | two voters lose power: the votes return without their batches |
+| `one-syncs-beside-its-notary`: the notary syncs a pending digest beside the voter's sync, and then takes a confirmation into memory | 20 | that follower and its notary lose power, and the leader goes back. Letting two or three do so only adds ways |
+| `sync-beside-the-ticket`: followers sync the proposal at once, and call their notaries only once they hear of its grant | 0.4 | never, in histories of up to three faults |
+
+The first eight rows' counts are from a model's prototype of this program, which gives the same for `tickets`.
+
+**So a vote's sync cannot run beside its notary's.** A disk that is one write behind has either lost power before it spoke, or been restored after. Only something that is durable elsewhere, and was written after the sync, tells those apart.
+What does run side by side: the call and the sync of `head`, the call and the next sync, the calls with each other, and the leader's batch and its ticket.
+
+The last row would save the lesser of a sync and a trip. It was not built: a vote that is on the disk and not yet granted is a third state of the recorder, and only the notary would know which it was after a crash.
+
+## What was built
+1. **Tickets.** A proposal waits for one round trip to its notary's memory, which keeps the end of a hash chain for each lane. A boot is a random number XOR the life of the notary's process.
+   So a boot belongs to one memory, whatever makes that forget also ends the boot, and one proposal leaves for each slot (reasoned). No rule for votes, quorums or permits changes.
+2. **Calls overlap.** Tickets and calls share one stream. The notary decides each in memory as it comes, and takes one sync for all that came during its last.
+   Each call lists all that the notary may hold, so the newest stands for the others, and only a refusal of the newest counts.
+3. **Named batches.** A batch leaves at once. A second life only makes another branch of the lane, and values say which they take.
+
+All three need rules 6. A notary of 8b2565ed knows no ticket and reads three digests at most, and the switch already waits for every notary's build. So a voter need not find out what its notary can do:
+until the switch it keeps its drafts and makes one call at a time. A lane keeps to one way for life, so the switch costs each voter its lane. Zero names take no bytes, so old journals and ordering states keep theirs.
+
+**Leases.** A frame used to show that the last reply had come, which a stream does not. So only a stream's first frame renews the lease, and the probes on a second connection do the rest.
+A notary that is away still grants tickets, since no vote leaves for one.
+
+**A successor** that salvages batches whose votes are lost passes over a branch that the log has left. Where two continue the log it takes the first, and counts the other as possibly signed.
+
+## What failed
+- **Two or three syncs at once,** so that none waits behind the one in hand. A small program wrote to a prepared file on this VM's ext4 every 0.1 ms, and timed each write until its sync, three times each in turn:
+
+  | bytes for each write | one sync at a time: p50 | up to three |
+  |---|---|---|
+  | 4,096, as a notary | 0.58, 0.36, 0.42 | 0.40, 0.48, 0.41 |
+  | 11,000, appended as in the log | 0.48, 0.46, 0.48 | 0.46, 0.54, 0.36 |
+  | 12,288, in whole pages | 0.37, 0.37, 0.34 | 0.39, 0.28, 0.31 |
+
+  It made twice the syncs, each took that much longer, and the p99 was worse in seven of nine pairs. The lab's added delay is a sleep, and would have shown a gain of about 1 ms that this disk does not give.
+  A disk with deep queues might. It would take new layouts for `head` and the notary's record, whose safety rests on one free page, and a descriptor for each sync, since Linux reports a failed write to only one caller of each.
+- **No cut sooner than one sync after the last,** so that votes do not meet at the disk, and **no wait for the leader's next batch.** Neither moved the simulator's p99 by 0.1.
+- **Tickets first took 5 beside a notary's sync of 10,** in the prototype. The thread that polled the network sat in the sync, and Go let no other take over. Each call's sync now has a goroutine of its own, and starting that wakes a thread.
+
+## The cost
+- One round trip within the leader's region for each receipt. `TestAStarvedVoterCostsNoMoreThanADeadOne` holds its old bound of 37 plus that trip: with a trip of 1 it takes 37.4.
+- A notary's restart costs its voter's lane, so one change of term.
+- The leader's batch and its cut are two packets to each peer, where they were one.
+- Each value and each block's ordering state are 48 bytes longer.
