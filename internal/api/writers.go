@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tally/internal/base/wait"
 )
 
 const (
@@ -61,6 +63,7 @@ func (w *writers) add(n *session) {
 }
 
 func (w *writers) run() {
+	wait.GrowStack()
 	for n := w.next(); n != nil; n = w.next() {
 		n.flush()
 	}

@@ -36,6 +36,13 @@ func (t *threads) follow(busy float64) {
 	}
 }
 
+// LimitThreads is for a process with little work. It leaves alone what GOMAXPROCS has set.
+func LimitThreads(most int) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), most))
+	}
+}
+
 // fitThreads has the threads follow the load until ctx ends, unless the operator has set GOMAXPROCS.
 func fitThreads(ctx context.Context) {
 	t := threads{count: voterThreads, most: runtime.GOMAXPROCS(0)}

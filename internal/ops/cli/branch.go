@@ -3,13 +3,12 @@ package cli
 import (
 	"math/rand/v2"
 	"net"
-	"os"
-	"runtime"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
+	"tally/internal/base/tuning"
 	"tally/internal/branch"
 	"tally/internal/node/config"
 )
@@ -40,9 +39,7 @@ owner alone, also while it is cut off.`,
 			if settings.Listener, err = new(net.ListenConfig).Listen(command.Context(), "tcp", listen); err != nil {
 				return err
 			}
-			if os.Getenv("GOMAXPROCS") == "" {
-				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), branchThreads))
-			}
+			tuning.LimitThreads(branchThreads)
 			settings.Logger = a.logger(false)
 			return keepConflict(settings.Cluster.Trust, branch.Run(command.Context(), settings))
 		},

@@ -124,6 +124,9 @@ func override(settings, given *pflag.FlagSet) (err error) {
 	return err
 }
 
+// notaryThreads leaves one for the network while the others sit in syncs. More would only be woken to look for work.
+const notaryThreads = 4
+
 // runNode notes in the usual data folder where the node runs, but only once its start is not refused.
 func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node, usual string, options nodeOptions) error {
 	config.SetNetwork(&settings.Access, a.program.Network)
@@ -144,6 +147,9 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	limits, err := settings.Limits()
 	if err != nil {
 		return err
+	}
+	if role == pki.Notary {
+		tuning.LimitThreads(notaryThreads)
 	}
 	tuning.Start(ctx, role == pki.Voter, limits.Memory)
 	// The node's last error must not keep it from exiting, and so from being restarted.
