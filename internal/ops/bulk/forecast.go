@@ -29,6 +29,7 @@ type Problem struct {
 //
 // It knows only what the caller may read. Of another owner's account it learns that it is open, and no more. A post, a void,
 // a return or a change of an account's terms has effects that the file does not show, so later lines' funds are not judged.
+// A payment that will wait for an approver counts as paid, since it needs its funds then.
 func Forecast(ctx context.Context, reader *client.Reader, file *bulkfile.File, patience time.Duration) ([]Problem, error) {
 	f := forecast{reader: reader, file: file, patience: patience}
 	asking, cancel := reader.WithPatience(ctx, patience)
