@@ -17,8 +17,9 @@ func (b *book) noteByHand(submitter string, payments []Transfer, referenced bool
 	}
 	n := b.name(submitter)
 	for i := range payments {
+		key := b.hasher.key(n, &payments[i]) // It would wait for the writes to the row.
 		at, r := b.addPayment(n, &n.byHand)
-		r.setU64(0, b.hasher.key(n, &payments[i]).with(referenced))
+		r.setU64(0, key.with(referenced))
 		if at%blockRows == blockRows-1 {
 			b.enterByHand(n)
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/base/manysha"
 	"tally/machine"
 	"tally/verify"
@@ -184,6 +185,9 @@ func (c *chains) endEntry(step *machine.Step, sight Sight, result []byte) {
 	if c.legs {
 		e.sight, e.sender, c.legs = Withheld, c.sender, false
 	}
+	cacheline.Claim(t.entries, 4, 1)
+	cacheline.Claim(t.lines, 8, 2)
+	cacheline.Claim(t.owners, 32, 1)
 	if len(t.lines) >= linesPerTurn {
 		c.handOff()
 	}

@@ -21,7 +21,8 @@ const (
 var spareOutcomes = sync.Pool{New: func() any { return new(state.Outcomes) }}
 
 // applyBlock returns the outcomes that it has not given early, as they are stored. They are good until the next block.
-func (s *instance) applyBlock(b verify.Block, early store.Early) ([][]byte, error) {
+func (s *instance) applyBlock(b verify.Block, early store.Early) (_ [][]byte, err error) {
+	defer s.applier.RescueSteps(&err)
 	for _, stored := range s.outcomes {
 		spareOutcomes.Put(stored)
 	}

@@ -102,6 +102,7 @@ func (a *Applier) Restore(index uint64, facts *Facts, time int64, load func(mach
 
 // Apply returns the entry's outcome as it is stored. leaf is e.Leaf(), which most callers have. An error is a *Failure.
 func (a *Applier) Apply(index uint64, e verify.Entry, leaf verify.Hash) (outcome []byte, err error) {
+	defer Rescue(index, &err)
 	if err = a.Step(&a.single, index, &e, &leaf); err == nil {
 		err = a.AskDue()
 	}
@@ -121,8 +122,8 @@ func (a *Applier) AskDue() (err error) {
 }
 
 // Step is Apply for one of many entries. It adds the outcome to others, and leaves the encoding to whoever takes them.
+// The caller defers RescueSteps.
 func (a *Applier) Step(to *Outcomes, index uint64, e *verify.Entry, leaf *verify.Hash) (err error) {
-	defer Rescue(index, &err)
 	a.step = machine.Step{Index: index, Time: a.time, Leaf: *leaf, Lines: a.step.Lines[:0]}
 	if !e.Kind.FromClient() {
 		a.vouched = nil
@@ -158,11 +159,22 @@ func (a *Applier) Step(to *Outcomes, index uint64, e *verify.Entry, leaf *verify
 	return nil
 }
 
+// RescueSteps is Rescue for any number of calls of Step.
+func (a *Applier) RescueSteps(err *error) {
+	if p := recover(); p != nil {
+		*err = panicked(a.step.Index, p)
+	}
+}
+
+func panicked(index uint64, value any) *Failure {
+	return &Failure{index, fmt.Errorf("the state machine panicked: %v", value), debug.Stack()}
+}
+
 // Rescue, when deferred, turns a panic of the state machine into a *Failure.
 // Every node meets the same panic at the same entry, so one that died of it would only start and die again.
 func Rescue(index uint64, err *error) {
 	if p := recover(); p != nil {
-		*err = &Failure{index, fmt.Errorf("the state machine panicked: %v", p), debug.Stack()}
+		*err = panicked(index, p)
 	}
 }
 
@@ -171,7 +183,7 @@ func (a *Applier) execute(e *verify.Entry) (result []byte) {
 	if a.byOwner {
 		submitter = verify.Owner(submitter)
 	}
-	if a.denies(*e) {
+	if a.denies(e) {
 		return a.deny(submitter, *e)
 	}
 	if a.versioned != nil && a.facts.Switched() {

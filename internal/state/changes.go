@@ -8,6 +8,7 @@ import (
 	"sort"
 	"sync"
 
+	"tally/internal/base/cacheline"
 	"tally/machine"
 	"tally/verify"
 )
@@ -112,6 +113,7 @@ func (c *Changes) copyRow(index uint64, place machine.Place) {
 	}
 	b := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(c.slab, index), uint32(number))
 	c.slab, c.last = append(binary.BigEndian.AppendUint32(b, uint32(place.Slot)), row...), index
+	cacheline.Claim(c.slab, 512, 1)
 }
 
 // Share lets other goroutines see the rows of the first size entries, which must have been applied. It is for the applying goroutine.

@@ -83,7 +83,7 @@ func (s *submitter) read(row verify.Fact) {
 }
 
 // denies reports whether the facts deny a command.
-func (a *Applier) denies(e verify.Entry) bool {
+func (a *Applier) denies(e *verify.Entry) bool {
 	known := a.submitters.lookUp(a.facts, e.Submitter)
 	return known != nil && (!known.hasKey || known.doubt != nil && a.vouched[sent{e.Submitter, e.ID}] <= known.doubt.After)
 }

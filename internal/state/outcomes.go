@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tally/internal/base/cacheline"
 	"tally/verify"
 )
 
@@ -31,6 +32,9 @@ type outcome struct {
 func (o *Outcomes) add(e outcome, result []byte, lines []verify.Line) {
 	e.result, e.lines = uint32(len(result)), uint32(len(lines))
 	o.entries, o.results, o.lines = append(o.entries, e), append(o.results, result...), append(o.lines, lines...)
+	cacheline.Claim(o.entries, 4, 1)
+	cacheline.Claim(o.lines, 8, 2)
+	cacheline.Claim(o.results, 128, 1)
 }
 
 // Take removes the outcomes, and returns them as they are stored. They are good until the next Take.

@@ -120,7 +120,10 @@ func (g *grafter) with(h verify.Hasher, a *arena, t sparseTree, sprigs []sprig) 
 	for height := verify.SparseHeight; height > 0; height-- {
 		g.descend(a, height, sprigs)
 	}
-	for _, leaf := range g.levels[0] {
+	for i, leaf := range g.levels[0] {
+		if i+fetchAhead < len(sprigs) {
+			cacheline.FetchAll(g.rows[sprigs[i+fetchAhead].row])
+		}
 		at, row := a.take(t.width)
 		copy(row, g.rows[sprigs[leaf.from].row])
 		leaf.setChild(at)
@@ -143,37 +146,38 @@ func (g *grafter) with(h verify.Hasher, a *arena, t sparseTree, sprigs []sprig) 
 
 // descend replaces the nodes of a height with copies, and lists the children that must be replaced in turn.
 func (g *grafter) descend(a *arena, height int, sprigs []sprig) {
-	const together = 32
-	below := g.levels[height-1][:0]
-	for grafts := range slices.Chunk(g.levels[height], together) {
-		for _, at := range grafts {
-			if old := at.child(); old != 0 {
-				n := node(a.at(old))
-				cacheline.FetchAll(n[:nodeSize(n.branches())])
+	grafts, below := g.levels[height], g.levels[height-1][:0]
+	for i, at := range grafts {
+		if i+fetchAhead < len(grafts) {
+			if old := grafts[i+fetchAhead].child(); old != 0 {
+				n := a.at(old)
+				cacheline.FetchAll(n[:min(len(n), likelyNodeSize(height))])
 			}
 		}
-		for _, at := range grafts {
-			var written uint8
-			var ends [verify.Branches]uint32
-			for i := at.from; i < at.to; i++ {
-				branch := verify.Branch(uint64(sprigs[i].slot), height)
-				written, ends[branch] = written|1<<branch, i+1
-			}
-			n := widen(a, at.link, written)
-			for from := at.from; written != 0; written &= written - 1 {
-				branch := bits.TrailingZeros8(written)
-				child := n.link(n.place(branch))
-				if height == 1 {
-					cacheline.Fetch(&g.rows[sprigs[from].row][0])
-				} else if old := child.child(); old != 0 {
-					cacheline.Fetch(&a.at(old)[0])
-				}
-				below, from = append(below, graft{child, from, ends[branch]}), ends[branch]
-			}
+		if at.to-at.from == 1 && at.child() == 0 { // Most nodes are on the way to a single new row.
+			place, room := a.take(nodeSize(1))
+			at.setChild(place)
+			verify.AppendSparseHeader(room[:0], 1<<verify.Branch(uint64(sprigs[at.from].slot), height))
+			below = append(below, graft{link{(*verify.Hash)(room[headerSize:]), (*[refSize]byte)(room[headerSize+hashSize:])}, at.from, at.to})
+			continue
+		}
+		var written uint8
+		var ends [verify.Branches]uint32
+		for i := at.from; i < at.to; i++ {
+			branch := verify.Branch(uint64(sprigs[i].slot), height)
+			written, ends[branch] = written|1<<branch, i+1
+		}
+		n := widen(a, at.link, written)
+		for from := at.from; written != 0; written &= written - 1 {
+			branch := bits.TrailingZeros8(written)
+			below, from = append(below, graft{n.link(n.place(branch)), from, ends[branch]}), ends[branch]
 		}
 	}
 	g.levels[height-1] = below
 }
+
+// likelyNodeSize guesses that nodes near the rows have few children.
+func likelyNodeSize(height int) int { return nodeSize(uint8(1<<min(verify.Branches, 1<<(height-1)) - 1)) }
 
 // widen replaces a child, or none, with a copy that has at least some branches.
 func widen(a *arena, parent link, branches uint8) node {

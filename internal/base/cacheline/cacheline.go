@@ -16,3 +16,10 @@ func FetchAll[T any](s []T) {
 		fetch(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0])) //nolint:gosec // The address is only a hint.
 	}
 }
+
+// Claim asks for the room that a slice's next few appends will fill, to write it. Another processor may have read that room last.
+func Claim[T any](s []T, ahead, count int) {
+	if from := len(s) + ahead; from+count <= cap(s) {
+		claim(unsafe.Pointer(&s[:cap(s)][from]), uintptr(count)*unsafe.Sizeof(s[0])) //nolint:gosec // The address is only a hint.
+	}
+}

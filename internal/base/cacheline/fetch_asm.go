@@ -8,3 +8,6 @@ import "unsafe"
 //
 //go:noescape
 func fetch(p unsafe.Pointer, bytes uintptr)
+
+//go:noescape
+func claim(p unsafe.Pointer, bytes uintptr)

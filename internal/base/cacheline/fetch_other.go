@@ -5,3 +5,5 @@ package cacheline
 import "unsafe"
 
 func fetch(unsafe.Pointer, uintptr) {}
+
+func claim(unsafe.Pointer, uintptr) {}
