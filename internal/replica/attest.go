@@ -17,6 +17,12 @@ import (
 // maxOffers bounds the offers from one source that wait for the log to reach them.
 const maxOffers = 32
 
+// Rows cost less the more are hashed together. So after those of restAfter entries, a node hashes no more for restTime, unless a read needs them.
+const (
+	restAfter = 256
+	restTime  = 24 * time.Millisecond
+)
+
 // offers are those of the feed, or one voter's with rows, or one voter's without.
 // They are kept apart, so that one that is near and wrong cannot hide another that is right.
 type offers struct {
@@ -37,6 +43,8 @@ type attestations struct {
 	sources [2*verify.Seats + 1]offers
 	rows    *attested // the newest that a reader may have had, so that none gets an older one
 	next    chan struct{}
+
+	restUntil time.Time
 }
 
 // HearVoter takes the statement of the voter that holds the endorsement's seat, which the caller has authenticated.
@@ -170,7 +178,7 @@ func (a *attestations) attestedRows(p *Proved, size uint64) (*attested, state.Ro
 			continue
 		}
 		if last, rows := a.showRows(p, nil); last != nil && (last.Size >= size || o.Size < size) {
-			if time.Now().Before(last.restUntil) || o.busy.Load() && o.Time-last.Time <= attestationPatience.Milliseconds() {
+			if a.resting() || o.busy.Load() && o.Time-last.Time <= attestationPatience.Milliseconds() {
 				return last, rows
 			}
 		}
@@ -183,6 +191,12 @@ func (a *attestations) attestedRows(p *Proved, size uint64) (*attested, state.Ro
 	return a.showRows(p, nil)
 }
 
+func (a *attestations) resting() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Now().Before(a.restUntil)
+}
+
 // showRows returns what a reader has found, which may be nil, unless an earlier reader had a later one that still serves.
 func (a *attestations) showRows(p *Proved, found *attested) (*attested, state.Rows) {
 	epoch := a.view.Load().Trust.History().Membership().Epoch
@@ -193,6 +207,9 @@ func (a *attestations) showRows(p *Proved, found *attested) (*attested, state.Ro
 			continue
 		}
 		if rows, reaches := whole.recent.Over(p.Checkpoint); reaches {
+			if a.rows != nil && whole.Size >= a.rows.Size+restAfter {
+				a.restUntil = time.Now().Add(restTime)
+			}
 			a.rows = whole
 			return whole, rows
 		}

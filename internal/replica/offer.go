@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tally/internal/state"
 	"tally/verify"
@@ -31,15 +30,7 @@ type attested struct {
 	raw    []byte
 	of     *instance
 	recent state.Recent
-	// Until restUntil, later rows are hashed only for a read that needs them.
-	restUntil time.Time
 }
-
-// Rows cost less the more are hashed together. So a node rests for restPerWork times as long as the last took, up to longestRest.
-const (
-	restPerWork = 30
-	longestRest = 24 * time.Millisecond
-)
 
 // complete makes an attestation of an offer, of whose spans this node knows so many. It is nil if this voter may not sign.
 func (o *offer) complete(spans int) *attested {
@@ -77,16 +68,15 @@ func (o *offer) forRows(base uint64) *attested {
 		base = 0
 	}
 	var recent state.Recent
-	began := time.Now()
 	if len(theirs) > 0 {
 		recent = o.of.changes.At(o.Size, max(base, theirs[len(theirs)-1].From))
 	}
-	own, rest := recent.Spans(), min(restPerWork*time.Since(began), longestRest)
+	own := recent.Spans()
 	if len(own) > len(theirs) || !slices.EqualFunc(own, theirs[:len(own)], verify.Span.Equal) || !o.genuine() {
 		return nil
 	}
 	if o.rows = o.complete(len(own)); o.rows != nil {
-		o.rows.recent, o.rows.restUntil = recent, time.Now().Add(rest)
+		o.rows.recent = recent
 	}
 	return o.rows
 }

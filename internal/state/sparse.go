@@ -177,7 +177,9 @@ func (g *grafter) descend(a *arena, height int, sprigs []sprig) {
 }
 
 // likelyNodeSize guesses that nodes near the rows have few children.
-func likelyNodeSize(height int) int { return nodeSize(uint8(1<<min(verify.Branches, 1<<(height-1)) - 1)) }
+func likelyNodeSize(height int) int {
+	return nodeSize(uint8(1<<min(verify.Branches, 1<<(height-1)) - 1))
+}
 
 // widen replaces a child, or none, with a copy that has at least some branches.
 func widen(a *arena, parent link, branches uint8) node {
