@@ -33,6 +33,16 @@ What went is the allowance for old *programs*: a restore that kept the old log o
 About forty tests make old data with the present build, which is far quicker than building each release. `testcluster` therefore lifts the refusal unless a node gets `testcluster.AsReleased`.
 For the same reason the upgrade still logs version 5 first where holds with no reference could be placed: that step is cheap, and does not rest on the refusal.
 
+## Two switches for the second release
+
+Both hid the same problem: the tests ran the old mode, and real clusters the new.
+
+**The client's own window,** for a voter that grants no credit, is gone. Most of the router's tests had modelled just such a voter. With a model that grants credit, three cases missed their limits until the model also did what a real voter does: it withdraws its credit when it cannot save, and grants only what its queue holds.
+A model that granted unlimited credit while it refused commands as full drew 2.3 million copies for 5,000 saved commands. So the client relies on the credit being honest.
+
+**`AllowRest` stays.** Every real voter rests once its log has switched, and the simulator's voters rest in only one test. With rest always allowed ([the patch](fewer-modes-always-rest.patch)), four of the simulator's tests failed before the run was stopped, two of them on liveness.
+In at least one of those no entry was ever certified, where a real voter would not yet rest. The failures were not traced. The next step is to have the simulator allow rest after the first certificate, as the voter does.
+
 ## The flags of `tally resume`
 
 None went. With notaries the command is needed only when they cannot vouch, and each flag is then a statement about something that Tally cannot see.
