@@ -58,6 +58,43 @@ func TestALaneEndsWithItsNotarysProcess(t *testing.T) {
 	}
 }
 
+// The log has the first life's batch. The second life's leaves too, under the same number, and must get neither a place nor a receipt.
+func TestASecondLifeOfAFollowerPassesNoBatchForItsFirsts(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, time.Hour, 2*ms, 2*ms, 2*ms, withNotaries(ms), func(w *world) { w.net.encodes = true })
+	s.net.streams = nil
+	m := s.machines[(s.report(a).Leader+1)%3]
+	m.notary.downUntil = s.now + time.Second // So it forgets no vote, and nothing refuses it.
+	before := m.takeImage()
+	live := func(life byte) (b *consensus.Batch) {
+		run := must(verify.NewRun(verify.Entry{ID: verify.NewID(s.trueTime(), [10]byte{life}), Kind: verify.KindOpaque}))
+		m.step(func(now consensus.Clock) {
+			b = m.core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+		})
+		s.clients.at[b] = s.now
+		return b
+	}
+	first := live(1)
+	m.revertTo(before)
+	s.pass(ms / 10)
+	second, receipts := live(2), s.result.Stats["receipts"]
+	if second.Boot != first.Boot || second.Number != first.Number || second.Name == first.Name {
+		t.Fatalf("the two lives make %s and %s, with the names %x and %x", brief(first), brief(second), first.Name, second.Name)
+	}
+	s.pass(100 * ms)
+	logged := func(b *consensus.Batch) bool {
+		return slices.ContainsFunc(s.truth.log, func(r verify.Run) bool { return r.ID(0) == b.Run.ID(0) })
+	}
+	if _, waits := s.clients.at[second]; waits || !logged(first) || logged(second) || s.result.Stats["receipts"] != receipts {
+		t.Errorf("the second life's client waits: %v. The log has the first batch: %v, and the second: %v", waits, logged(first), logged(second))
+	}
+	s.pace = 200 * ms
+	for _, m := range s.machines {
+		s.feed(m)
+	}
+	s.wantReceipts(recoverFor, s.machines...)
+}
+
 // An earlier build reads no ticket, and no stamp or request with more than three digests.
 func TestBeforeTheSixthRulesAVoterSendsNoTicketAndOneCallAtATime(t *testing.T) {
 	t.Parallel()
