@@ -59,7 +59,7 @@ func (n *node) open(ctx context.Context) (err error) {
 		}
 		if n.voter, err = voter.Open(voter.Config{
 			Replica: n.replica, Transport: n.transport, FS: n.FS, Dir: s.Data, MarkDir: s.MarkDir, NoFastPath: n.NoFastPath, TCPOnly: n.TCPOnly, Clock: n.Clock, OneClock: n.OneClock,
-			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(), Searcher: n.runs, EarlyIDs: n.earlyIDs, Stages: &n.stages,
+			Address: s.Address, Seeds: s.Peers, Notary: n.notary.caller(), Searcher: n.runs, EarlyIDs: n.earlyIDs, MaxUnapplied: n.budget.Unapplied, Stages: &n.stages,
 			Follow:       func(ctx context.Context, accept func(verify.Block) error) error { return n.feed.Follow(ctx, accept) },
 			RuntimeTimer: n.simulated(), Alarms: n.alarms, Logger: n.Logger,
 		}); err != nil {

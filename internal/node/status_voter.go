@@ -53,7 +53,7 @@ func voterStatus(s voter.Status, links map[string]voter.LinkStatus, whole bool) 
 	v := &tallyv1.VoterStatus{
 		State: tallyv1.VoterState_VOTER_STATE_WAITING, WaitingFor: waitingFor(s, whole), Term: uint64(s.Term),
 		Certificates: s.Certificates, Hedges: s.Hedges, SlowDecisions: s.SlowDecisions, Syncs: s.Syncs, BacklogBytes: uint64(s.Backlog),
-		HeldUpMs: milliseconds(s.Delay), Faltering: s.Falters,
+		HeldUpMs: milliseconds(s.Delay), Faltering: s.Falters, ApplyLoad: s.ApplyLoad,
 	}
 	switch {
 	case v.WaitingFor == "":

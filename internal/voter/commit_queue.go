@@ -3,12 +3,18 @@ package voter
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"tally/verify"
 )
 
-// The core waits while this much is certified and not yet applied.
+// A voter goes on voting while certified blocks wait to be applied. They are in its journal meanwhile.
 const (
-	maxCommitBytes = 64 << 20
-	maxCommits     = 1 << 16
+	// It is behind from when more waits than all three lanes can hold, which shows that another voter has applied more, until little does.
+	behindFrom  = (verify.Seats + 1) * MaxBacklog
+	behindUntil = behindFrom / 16
+	// The core waits while there are so many commits, or they cost more than the queue's limit.
+	maxCommits = 1 << 16
 )
 
 // mergedBytes bounds a commit that is made of several, and so also how far checking runs ahead of applying.
@@ -21,16 +27,24 @@ type commitQueue struct {
 	filled, room       sync.Cond
 	unchecked, checked commitLine
 	closed             bool
+	limit, most        int // the cost at which the core waits, and the highest that this may be
+	behind             atomic.Bool
 }
 
 // commitLine is the commits that wait for one step.
 type commitLine struct {
 	commits []commit
 	bytes   int
+	entries int
 	busy    bool // the step has an earlier one
 }
 
-func (l *commitLine) push(c commit) { l.commits, l.bytes = append(l.commits, c), l.bytes+c.bytes }
+func (l *commitLine) push(c commit) {
+	l.commits, l.bytes, l.entries = append(l.commits, c), l.bytes+c.bytes, l.entries+c.entries
+}
+
+// cost is as in [Cost].
+func (l *commitLine) cost() int { return l.bytes + l.entries*entryCost }
 
 func (l *commitLine) ready() bool { return len(l.commits) > 0 && !l.busy }
 
@@ -41,12 +55,12 @@ func (l *commitLine) take() commit {
 		n++
 	}
 	clear(l.commits[:n])
-	l.commits, l.bytes, l.busy = l.commits[n:], l.bytes-c.bytes, true
+	l.commits, l.bytes, l.entries, l.busy = l.commits[n:], l.bytes-c.bytes, l.entries-c.entries, true
 	return c
 }
 
-func newCommitQueue() *commitQueue {
-	q := &commitQueue{}
+func newCommitQueue(most int) *commitQueue {
+	q := &commitQueue{limit: behindFrom, most: max(most, behindFrom)}
 	q.filled.L, q.room.L = &q.mu, &q.mu
 	return q
 }
@@ -55,7 +69,30 @@ func newCommitQueue() *commitQueue {
 func (q *commitQueue) push(c commit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.unchecked.push(c)
+	if q.unchecked.push(c); q.cost() > behindFrom {
+		q.behind.Store(true)
+	}
+}
+
+func (q *commitQueue) cost() int { return q.unchecked.cost() + q.checked.cost() }
+
+// allowGrowth sets the limit. Without growth it follows the queue down, so that the core goes on at the pace of the applying.
+func (q *commitQueue) allowGrowth(allowed bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !allowed {
+		q.limit = max(min(q.limit, q.cost()+behindUntil), behindFrom)
+	} else if q.limit < q.most {
+		q.limit = q.most
+		q.room.Broadcast()
+	}
+}
+
+// filledShare is how near the core is to waiting, from 0 to about 1.
+func (q *commitQueue) filledShare() float64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return max(float64(q.cost())/float64(q.most), float64(len(q.unchecked.commits))/maxCommits)
 }
 
 func (q *commitQueue) awaitRoom() {
@@ -73,7 +110,7 @@ func (q *commitQueue) hasRoom() bool {
 }
 
 func (q *commitQueue) full() bool {
-	return q.unchecked.bytes+q.checked.bytes > maxCommitBytes || len(q.unchecked.commits)+len(q.checked.commits) > maxCommits
+	return q.cost() > q.limit || len(q.unchecked.commits)+len(q.checked.commits) > maxCommits
 }
 
 // due is the line whose step can be taken now, or nil.
@@ -108,6 +145,9 @@ func (q *commitQueue) work(check, apply func(commit) error, report func(commit))
 			continue
 		}
 		q.aside(func() { err = apply(c) })
+		if q.cost() < behindUntil {
+			q.behind.Store(false)
+		}
 		if line.busy = false; err == nil {
 			q.aside(func() { report(c) })
 		}

@@ -19,7 +19,7 @@ func TestCommitsAreCheckedAndAnsweredBesideTheApplyingAndNoneFollowsAFailure(t *
 	const commits, none = 10, 99
 	for _, c := range []struct{ spoiled, refused, applied uint64 }{{none, none, commits}, {4, none, 4}, {none, 4, 5}} {
 		synctest.Test(t, func(t *testing.T) {
-			q, failure, began := newCommitQueue(), errors.New("failed"), time.Now()
+			q, failure, began := newCommitQueue(0), errors.New("failed"), time.Now()
 			var checked, applied []uint64
 			var last time.Duration
 			step := func(taken *[]uint64, fails uint64, takes time.Duration) func(commit) error {
@@ -65,10 +65,12 @@ func TestCommitsAreCheckedAndAnsweredBesideTheApplyingAndNoneFollowsAFailure(t *
 
 func TestAFullCommitQueueHoldsTheCoreUntilApplyingGoesOnOrFails(t *testing.T) {
 	t.Parallel()
-	const commits = 2 * maxCommitBytes / mergedBytes
+	const limit = 3 * behindFrom
+	const commits = 2 * limit / mergedBytes
 	for _, outcome := range []error{nil, errors.New("failed")} {
 		synctest.Test(t, func(t *testing.T) {
-			q, mended := newCommitQueue(), make(chan struct{})
+			q, mended := newCommitQueue(limit), make(chan struct{})
+			q.allowGrowth(true)
 			var pushed, applied atomic.Uint64
 			apply := func(c commit) error {
 				if <-mended; c.block.First != applied.Add(1) {
@@ -87,7 +89,7 @@ func TestAFullCommitQueueHoldsTheCoreUntilApplyingGoesOnOrFails(t *testing.T) {
 					q.filled.Signal()
 				}
 			}()
-			if synctest.Wait(); q.hasRoom() || pushed.Load() > commits/2+3 {
+			if synctest.Wait(); q.hasRoom() || !q.behind.Load() || pushed.Load() < commits/2 || pushed.Load() > commits/2+3 {
 				t.Errorf("it took %d commits while one was being applied", pushed.Load())
 			}
 			close(mended)
@@ -98,5 +100,30 @@ func TestAFullCommitQueueHoldsTheCoreUntilApplyingGoesOnOrFails(t *testing.T) {
 				t.Errorf("the queue did not end with %v", outcome)
 			}
 		})
+	}
+}
+
+func TestAQueueThatMayNotGrowLetsTheCoreGoOnAsFastAsItIsApplied(t *testing.T) {
+	t.Parallel()
+	q := newCommitQueue(8 * behindFrom)
+	fill := func(most int) (pushed int) {
+		for ; q.hasRoom() && pushed < most; pushed++ {
+			q.push(commit{block: &verify.Block{First: 1}, bytes: mergedBytes})
+		}
+		return pushed
+	}
+	const least = behindFrom / mergedBytes
+	if pushed := fill(2 * least); pushed != least+1 {
+		t.Fatalf("it took %d commits before it might grow", pushed)
+	}
+	q.allowGrowth(true)
+	fill(least)
+	q.allowGrowth(false)
+	fill(least)
+	for range 3 {
+		q.unchecked.take()
+		if q.allowGrowth(false); fill(least) != 1 {
+			t.Fatal("one applied commit did not make room for just one more")
+		}
 	}
 }

@@ -77,6 +77,9 @@ func (v *Voter) checkCommands() error {
 	if v.cfg.Replica == nil {
 		return nil
 	}
+	if v.outpaced.Load() {
+		return ErrUnavailable
+	}
 	if err := v.cfg.Replica.CheckCommands(); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}

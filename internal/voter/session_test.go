@@ -19,7 +19,7 @@ func forgetfulSession(t *testing.T, hasState bool) (*session, verify.Block) {
 	core := logtest.Must(v.idleCore(v.cfg.Replica.View(), rollback.Standing{Key: log.Membership.Seats[0].Key}, nil))
 	core.UseCounts()
 	return &session{
-		voter: v, core: core, members: core.Membership(), store: v.cfg.Replica.Store(), commits: newCommitQueue(), hasState: func() bool { return hasState },
+		voter: v, core: core, members: core.Membership(), store: v.cfg.Replica.Store(), commits: newCommitQueue(0), hasState: func() bool { return hasState },
 		journal: journal{first: 1},
 	}, idleBlock(log, 1, 0)
 }

@@ -15,9 +15,10 @@ import (
 // Status is a voter's view of the cluster.
 type Status struct {
 	consensus.Report
-	Accepting bool   // it orders commands, though a full id window may keep new ones out
-	Syncs     uint64 // that its present core has finished, and its notary, if it has one, has recorded
-	Backlog   int    // bytes taken and not yet reported on
+	Accepting bool    // it orders commands, though a full id window may keep new ones out
+	Syncs     uint64  // that its present core has finished, and its notary, if it has one, has recorded
+	Backlog   int     // bytes taken and not yet reported on
+	ApplyLoad float64 // the share of the time that applying the log has lately needed
 	Notary    NotaryStatus
 }
 
@@ -33,7 +34,7 @@ func (v *Voter) Status() Status {
 	} else {
 		status.Membership = v.cfg.Replica.Trust().History().Membership()
 	}
-	status.Notary = v.notaryStatus(status.Report)
+	status.Notary, status.ApplyLoad = v.notaryStatus(status.Report), v.applying.share()
 	v.intake.mu.Lock()
 	defer v.intake.mu.Unlock()
 	status.Accepting, status.Backlog = v.intake.refusal == nil, v.intake.backlog
@@ -67,7 +68,7 @@ func (s *session) keepWatch(ctx context.Context) error {
 		}
 		last = r
 		holding := map[string]time.Time{}
-		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), clockConditions(r), v.intakeConditions(r)) {
+		for _, c := range slices.Concat(append(ownConditions(r, s.cause), v.addressConditions(r)...), seatConditions(r), clockConditions(r), v.intakeConditions(r), s.applyingConditions()) {
 			holding[c.code] = since[c.code]
 			if since[c.code].IsZero() {
 				holding[c.code] = time.Now()

@@ -85,7 +85,7 @@ func TestAFullIntakeRefusesClientsUntilItHasAnswered(t *testing.T) {
 }
 
 func TestQueuedBlocksMergeButNeverAcrossAMembership(t *testing.T) {
-	log, q := logtest.New("merge"), newCommitQueue()
+	log, q := logtest.New("merge"), newCommitQueue(0)
 	trust := verify.NewTrust(log.History())
 	for _, b := range []verify.Block{log.Fill(3), log.Fill(2), log.Readmit(1), log.Fill(4), log.Fill(1)} {
 		q.push(commit{block: &b, at: make([]store.Position, len(b.Runs))})

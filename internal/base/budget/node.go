@@ -29,6 +29,9 @@ const (
 	// More than this would only be a longer queue. Less would refuse the largest single request.
 	minBytes, maxBytes = 96 << 20, 2 << 30
 
+	// A voter that is behind takes no commands, so its waiting blocks take the place of what callers would hold. A start reads them all again.
+	unappliedPart, maxUnapplied = 8, 2<<30 - 1
+
 	// Storage and the node's own connections keep one part in ownPart of the descriptors, within these bounds.
 	ownPart        = 4
 	minOwn, maxOwn = 128, 2048
@@ -65,6 +68,8 @@ type Node struct {
 	Uploads *Pool
 	// Refusals is the calls that were refused with no charge, and whose callers have not taken the answer.
 	Refusals *Pool
+	// Unapplied is the bytes of certified blocks that may wait for a voter's state machine.
+	Unapplied int
 }
 
 // Statuses describes the pools that callers share.
@@ -85,5 +90,6 @@ func ForNode(limits Limits) Node {
 		Reads:       NewPool("reads", reads),
 		Uploads:     NewPool("bytes of unfinished requests", uploadBytes),
 		Refusals:    NewPool("refusals", refusals),
+		Unapplied:   int(min(limits.Memory/unappliedPart, maxUnapplied)),
 	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -290,6 +291,20 @@ func (v swapView) caughtUp(stateHash uint64) error {
 	return nil
 }
 
+// hasRoom fails for a candidate that only just keeps up, since a seat's work would put it behind, and leave the log to the other two.
+// Even that is better than a seat whose holder does not vote, or than one as slow.
+func (v swapView) hasRoom() error {
+	own, busiest := v.candidate.GetVoter().GetApplyLoad(), 0.0
+	for _, voter := range v.cluster.Voters {
+		busiest = max(busiest, voter.Status.GetVoter().GetApplyLoad())
+	}
+	if v.holder.State == Voting && own > max(0.5, 1.5*busiest) {
+		return fmt.Errorf("%w: refused, since %s only just keeps up: applying the log takes %.0f%% of its time, and %.0f%% of the busiest voter's; give it a faster or calmer host, or wait for a lighter load",
+			ErrUnreachable, v.candidate.GetName(), 100*own, 100*busiest)
+	}
+	return nil
+}
+
 func (v swapView) lag() time.Duration {
 	newest := int64(0)
 	for _, voter := range v.cluster.Voters {
@@ -332,7 +347,7 @@ func (s *swapper) swap(ctx context.Context, r Replacement, v swapView) error {
 	if err := s.syncs.check(v.staying...); err != nil {
 		return fmt.Errorf("%w: refused, since the swap could lose the quorum: %w", ErrUnreachable, err)
 	}
-	if err := v.caughtUp(r.stateHash); err != nil {
+	if err := cmp.Or(v.caughtUp(r.stateHash), v.hasRoom()); err != nil {
 		return err
 	}
 	if !s.approach.over(v.lag(), time.Now()) {

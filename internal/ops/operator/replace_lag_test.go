@@ -27,3 +27,26 @@ func TestACandidateThatTrailsIsSeatedOnlyIfItDoesNotDrawLevel(t *testing.T) {
 		}
 	}
 }
+
+func TestACandidateThatOnlyJustKeepsUpTakesNoBetterVotersSeat(t *testing.T) {
+	t.Parallel()
+	loaded := func(load float64) *tallyv1.NodeStatus {
+		return &tallyv1.NodeStatus{Voter: &tallyv1.VoterStatus{ApplyLoad: load}}
+	}
+	for name, c := range map[string]struct {
+		candidate, holder float64
+		state             string
+		seated            bool
+	}{
+		"it only just keeps up": {0.9, 0.2, Voting, false},
+		"it has room":           {0.4, 0.1, Voting, true},
+		"the holder is as slow": {0.9, 0.8, Voting, true},
+		"the holder is down":    {0.9, 0, Unreachable, true},
+	} {
+		holder := Node{State: c.state, Status: loaded(c.holder)}
+		v := swapView{cluster: Cluster{Voters: []Node{holder, {Status: loaded(0.1)}}}, holder: holder, candidate: loaded(c.candidate)}
+		if err := v.hasRoom(); (err == nil) != c.seated {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

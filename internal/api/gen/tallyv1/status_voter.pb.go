@@ -116,7 +116,9 @@ type VoterStatus struct {
 	// The mean time by which its host has held it up of late. Zero before rules 6.
 	HeldUpMs float64 `protobuf:"fixed64,40,opt,name=held_up_ms,json=heldUpMs,proto3" json:"held_up_ms,omitempty"`
 	// That is far more than another voter's, so the cluster works round it.
-	Faltering     bool `protobuf:"varint,41,opt,name=faltering,proto3" json:"faltering,omitempty"`
+	Faltering bool `protobuf:"varint,41,opt,name=faltering,proto3" json:"faltering,omitempty"`
+	// The share of the time that it has lately needed to apply the log. Near 1 it only just keeps up.
+	ApplyLoad     float64 `protobuf:"fixed64,42,opt,name=apply_load,json=applyLoad,proto3" json:"apply_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +291,13 @@ func (x *VoterStatus) GetFaltering() bool {
 		return x.Faltering
 	}
 	return false
+}
+
+func (x *VoterStatus) GetApplyLoad() float64 {
+	if x != nil {
+		return x.ApplyLoad
+	}
+	return 0
 }
 
 // RecentLatency describes a voter's commands of the last ten seconds.
@@ -649,7 +658,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\xa8\x05\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\xc7\x05\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -673,7 +682,9 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\x06recent\x18$ \x01(\v2\x17.tally.v1.RecentLatencyR\x06recent\x12\x1c\n" +
 	"\n" +
 	"held_up_ms\x18( \x01(\x01R\bheldUpMs\x12\x1c\n" +
-	"\tfaltering\x18) \x01(\bR\tfaltering\"\xa6\x01\n" +
+	"\tfaltering\x18) \x01(\bR\tfaltering\x12\x1d\n" +
+	"\n" +
+	"apply_load\x18* \x01(\x01R\tapplyLoad\"\xa6\x01\n" +
 	"\rRecentLatency\x12\x15\n" +
 	"\x06p99_ms\x18\x01 \x01(\x01R\x05p99Ms\x12#\n" +
 	"\rlargest_stage\x18\x02 \x01(\tR\flargestStage\x12/\n" +
