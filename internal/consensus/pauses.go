@@ -13,6 +13,20 @@ type pauses struct {
 	judgedAt  time.Duration
 	behindAt  time.Duration // when this voter was last not ready
 	own       policy.Steadiness
+	ledSince  time.Duration // when the lead last moved
+}
+
+// noteLeader comes before each term, and holds off a leader that has had to be replaced.
+func (c *Core) noteLeader(next int) {
+	old := c.term.plan.Leader
+	if old == next {
+		return
+	}
+	if old != NoLeader && old != c.me && c.seated() && c.term.startedAt != 0 {
+		p, failed := &c.peers[old], c.term.hedgedAt != longAgo || c.silent(old)
+		p.holdOff = c.cfg.Timing.HoldOff(p.holdOff, failed, c.since(c.pauses.ledSince))
+	}
+	c.pauses.ledSince = c.now.Mono
 }
 
 // judgePauses runs before each Status.

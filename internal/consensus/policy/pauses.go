@@ -39,5 +39,14 @@ func (s *Steadiness) Judge(t Timing, delay, steadiest, now time.Duration) {
 // Falters gives the verdict.
 func (s *Steadiness) Falters(now time.Duration) bool { return now < s.until }
 
+// HoldOff is how much longer than another a seat must look better before it leads again, now that its lead has ended after some time.
+// One whose host keeps stopping for long looks steady in between, and would cost a takeover each time.
+func (t Timing) HoldOff(last time.Duration, failed bool, led time.Duration) time.Duration {
+	if !failed || led > 8*t.Settle {
+		return 0
+	}
+	return min(max(4*last, 2*t.Settle), longestProbation*t.Settle)
+}
+
 // Pause is what a voter that falters adds to the slowest commands that wait for it.
 func (t Timing) Pause(delay time.Duration) time.Duration { return t.Silence + 4*delay }
