@@ -117,3 +117,20 @@ func TestAVoterThatComesBackFalteringSendsReceiptsAtOnce(t *testing.T) {
 		w.wantWorstUnder(21 * ms)
 	})
 }
+
+func TestCommandsThatLeaveAFailedLeaderTakeTheDetourBeforeTheNextIsNamed(t *testing.T) {
+	atRates(t, func(w *world, perSecond int) {
+		w.leader = near
+		w.load(perSecond, 2*time.Second)
+		w.kill(near, time.Hour)
+		w.load(perSecond, 100*ms)
+		if w.voters[far].expected == 0 {
+			w.t.Error("the follower was told to expect nothing")
+		}
+		w.run(maxPause)
+		before := w.voters[far].expected
+		if w.load(perSecond, time.Second); w.voters[far].expected > before {
+			w.t.Error("the detour went on, though the voters still name the same leader")
+		}
+	})
+}

@@ -45,7 +45,7 @@ func (t Timing) HoldOff(last time.Duration, failed bool, led time.Duration) time
 	if !failed || led > 8*t.Settle {
 		return 0
 	}
-	return min(max(4*last, 2*t.Settle), longestProbation*t.Settle)
+	return min(max(4*last, t.Settle/2), longestProbation*t.Settle)
 }
 
 // Pause is what a voter that falters adds to the slowest commands that wait for it.
