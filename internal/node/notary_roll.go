@@ -76,7 +76,7 @@ func (r *rollCall) run(ctx context.Context) {
 			pause = shortest
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, patience)
+		asking, cancel := wait.WithPatience(ctx, patience)
 		err := r.askSeats(asking, web)
 		cancel()
 		if err != nil {
@@ -244,7 +244,7 @@ func (l *notaryLink) askEpoch(ctx context.Context) (epoch verify.Epoch, err erro
 			return 0, errors.New("it has no record at its own notary yet")
 		}
 		// The caller's hanging up must not end the connection that this voter's votes wait for.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		ctx, cancel := wait.WithPatience(context.WithoutCancel(ctx), 2*time.Second)
 		defer cancel()
 		if epoch, err = n.inUse().AskEpoch(ctx, record); err != nil {
 			return 0, fmt.Errorf("its own notary does not answer it: %w", err)

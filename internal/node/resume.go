@@ -175,14 +175,14 @@ func (n *node) onceNetworkIsUp(ctx context.Context, act func()) {
 }
 
 // inEachStandstill asks whenever the newest certificate has stood for a while, and again until there is an answer.
+// It counts looks and not time, since on a host that lacks processors the handshakes of its questions would keep the log standing.
 func inEachStandstill(ctx context.Context, newest func() verify.Certificate, ask func() (answered bool)) {
-	last, since, answered := newest(), time.Now(), false
+	last, looks, answered := newest(), time.Duration(0), false
 	for wait.Sleep(ctx, hearEvery) {
 		if now := newest(); now != last {
-			last, since, answered = now, time.Now(), false
-		}
-		if !answered && time.Since(since) > askArchiveAfter {
-			answered, since = ask(), time.Now()
+			last, looks, answered = now, 0, false
+		} else if looks++; !answered && looks*hearEvery >= askArchiveAfter {
+			answered, looks = ask(), 0
 		}
 	}
 }
