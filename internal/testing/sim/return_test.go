@@ -3,6 +3,9 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"tally/internal/consensus"
+	"tally/verify"
 )
 
 func TestALeaderThatKeepsPausingForLongIsSeldomTriedAgain(t *testing.T) {
@@ -46,5 +49,25 @@ func TestAVoterThatStaysSlowIsAdmittedInTheEnd(t *testing.T) {
 	s.machines[c].crash()
 	if s.measure(s.timing.Admission() + time.Second); !s.report(c).Admitted {
 		t.Error("it has no lane")
+	}
+}
+
+// A starved host would have to decide each of those slots, before or after the one that ends the term.
+func TestHedgesThatFindNoQuorumOpenNoFurtherSlots(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, 20*ms, 12*ms, 22*ms, 28*ms)
+	s.machines[a].pausedUntil, s.net.delay[b][c] = s.now+time.Hour, cut
+	opened := func() (end verify.Slot) {
+		for _, w := range s.machines[b].disk.writes {
+			if r, ok := w.record.(consensus.Recorder); ok && r.At.Term == s.report(b).Term {
+				end = max(end, r.At.Slot)
+			}
+		}
+		return end
+	}
+	s.measure(time.Second)
+	end, hedges := opened(), s.report(b).Hedges
+	if s.measure(20 * time.Second); s.report(b).Hedges < hedges+2 || opened() > end+128 {
+		t.Errorf("%d more hedges went from slot %d to %d", s.report(b).Hedges-hedges, end, opened())
 	}
 }
