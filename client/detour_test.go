@@ -134,3 +134,23 @@ func TestCommandsThatLeaveAFailedLeaderTakeTheDetourBeforeTheNextIsNamed(t *test
 		}
 	})
 }
+
+func TestAClientLeavesASilentLeaderOnItsSuccessorsWordAndReturnsIfThatWasWrong(t *testing.T) {
+	for pause, want := range map[time.Duration]int{time.Hour: second, 0: near} {
+		atRates(t, func(w *world, perSecond int) {
+			w.leader = near
+			w.grantAll(1000)
+			w.load(perSecond, 2*time.Second)
+			w.voters[near].pausedUntil = w.now.Add(pause)
+			w.after(26*ms, func() {
+				w.router.succeeding(w.router.routes[second], w.now)
+				w.router.drain(w.now)
+			})
+			w.load(perSecond, 150*ms)
+			w.wantWorstUnder(26*ms + 14*ms + 27*ms)
+			if got := w.router.home.seat; got != want {
+				w.t.Errorf("after a pause of %v its home is %d, and not %d", pause, got, want)
+			}
+		})
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // sessions is the open streams of commands.
 type sessions struct {
 	mu   sync.Mutex
 	open map[*session]struct{}
+	size atomic.Int64
 }
 
 func (s *sessions) add(n *session) {
@@ -19,15 +21,17 @@ func (s *sessions) add(n *session) {
 		s.open = map[*session]struct{}{}
 	}
 	s.open[n] = struct{}{}
+	s.size.Store(int64(len(s.open)))
 }
 
 func (s *sessions) remove(n *session) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.open, n)
+	s.size.Store(int64(len(s.open)))
 }
 
-// announce tells the streams that need to know that the voter has become fit or unfit. It never blocks.
+// announce tells the streams that need to know that the voter has become fit or unfit, or is taking over. It never blocks.
 func (s *sessions) announce() {
 	go func() {
 		s.mu.Lock()

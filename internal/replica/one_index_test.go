@@ -264,6 +264,7 @@ func TestAReadThatTheFeedOvertakesEndsInsideNoFreshBlock(t *testing.T) {
 // idleVoter makes an API a voter's, for reads alone.
 type idleVoter struct{ api.Voter }
 
+func (idleVoter) Succeeding() bool { return false }
 func (idleVoter) OnFitness(func()) {}
 
 func TestALoneVoterKeepsItsBalancesUntilItIsAskedForItsLogsEnd(t *testing.T) {

@@ -32,6 +32,7 @@ func (answered) UntilBatch() time.Duration                        { return 0 }
 func (answered) AllHaveForgotten(context.Context, verify.ID) bool { return false }
 
 func (answered) BackedUp(bool) bool { return false }
+func (answered) Succeeding() bool   { return false }
 func (answered) OnFitness(func())   {}
 
 func TestNoReceiptIsGivenBetweenASnapshotAndTheNextCertificate(t *testing.T) {

@@ -309,7 +309,9 @@ type SubmitStreamResponse struct {
 	JointProof []byte `protobuf:"bytes,10,opt,name=joint_proof,json=jointProof,proto3" json:"joint_proof,omitempty"`
 	// This voter's host keeps holding it up, and the leader's does not. The slowest commands are then saved sooner
 	// if they are sent to the leader, and the other voters are told to expect them.
-	Faltering     bool `protobuf:"varint,11,opt,name=faltering,proto3" json:"faltering,omitempty"`
+	Faltering bool `protobuf:"varint,11,opt,name=faltering,proto3" json:"faltering,omitempty"`
+	// The leader has just fallen silent, and this voter is taking over. Commands that wait at the leader are saved sooner if they are sent here.
+	Succeeding    bool `protobuf:"varint,12,opt,name=succeeding,proto3" json:"succeeding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *SubmitStreamResponse) GetJointProof() []byte {
 func (x *SubmitStreamResponse) GetFaltering() bool {
 	if x != nil {
 		return x.Faltering
+	}
+	return false
+}
+
+func (x *SubmitStreamResponse) GetSucceeding() bool {
+	if x != nil {
+		return x.Succeeding
 	}
 	return false
 }
@@ -636,7 +645,7 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\x06expect\x18\x04 \x03(\fR\x06expect\x12)\n" +
 	"\x10confirm_expected\x18\x05 \x01(\bR\x0fconfirmExpected\x12\x16\n" +
 	"\x06series\x18\x06 \x01(\x04R\x06series\x12!\n" +
-	"\fjoint_proofs\x18\a \x01(\bR\vjointProofs\"\x96\x03\n" +
+	"\fjoint_proofs\x18\a \x01(\bR\vjointProofs\"\xb6\x03\n" +
 	"\x14SubmitStreamResponse\x12-\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x11.tally.v1.OutcomeR\boutcomes\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x12\n" +
@@ -650,7 +659,10 @@ const file_tally_v1_submit_proto_rawDesc = "" +
 	"\vjoint_proof\x18\n" +
 	" \x01(\fR\n" +
 	"jointProof\x12\x1c\n" +
-	"\tfaltering\x18\v \x01(\bR\tfalteringB\t\n" +
+	"\tfaltering\x18\v \x01(\bR\tfaltering\x12\x1e\n" +
+	"\n" +
+	"succeeding\x18\f \x01(\bR\n" +
+	"succeedingB\t\n" +
 	"\a_credit\"\x9a\x01\n" +
 	"\fConfirmation\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x17\n" +

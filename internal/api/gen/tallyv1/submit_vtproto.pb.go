@@ -225,6 +225,16 @@ func (m *SubmitStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Succeeding {
+		i--
+		if m.Succeeding {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Faltering {
 		i--
 		if m.Faltering {
@@ -713,6 +723,9 @@ func (m *SubmitStreamResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Faltering {
+		n += 2
+	}
+	if m.Succeeding {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1541,6 +1554,26 @@ func (m *SubmitStreamResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Faltering = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Succeeding", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Succeeding = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
