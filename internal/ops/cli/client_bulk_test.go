@@ -184,7 +184,7 @@ func TestARunThatCannotReportIsNotRepeated(t *testing.T) {
 	if code := cli.Main(s.Context(), send, nil, fullDisk{}, io.Discard); code != 8 {
 		t.Errorf("exit code %d", code)
 	}
-	s.want(4, "7 of them by an earlier run: 7 booked", send...)
+	s.want(9, "7 of them by an earlier run: 7 booked", send...)
 	s.wantBalance(2, 2)
 }
 
