@@ -41,6 +41,9 @@ type AccountsPage struct {
 
 	slots []uint64 // of the accounts
 	end   uint64   // the number of all accounts at the verified index
+	// These prove it in a file.
+	state  *agreedState
+	tables []*tallyv1.TableProof
 }
 
 func (p *AccountsPage) verified() *Verified { return &p.Verified }
@@ -215,6 +218,7 @@ func (r *Reader) accountsAt(ctx context.Context, n *node, request *tallyv1.ListA
 	if err != nil {
 		return page, false, err
 	}
+	page.state, page.tables = state, response.GetTables()
 	owner, err := page.fill(response.GetTables(), &state.ProvedState)
 	if err == nil {
 		whole, err = page.answers(request, owner, response.Next)

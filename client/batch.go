@@ -22,6 +22,9 @@ type Batch struct {
 	Outcomes [][]byte
 
 	before, after verify.Hash // the log's roots at the two ends
+	// These prove it in a file.
+	response *tallyv1.TailResponse
+	state    *agreedState
 }
 
 func toFrontier(size uint64, peaks [][]byte) (verify.Frontier, error) {
@@ -40,7 +43,7 @@ func checkBatch(response *tallyv1.TailResponse, query TailQuery, c *verify.Certi
 	if err := errors.Join(runErr, proofErr, frontierErr); err != nil {
 		return Batch{}, err
 	}
-	batch := Batch{First: query.From, Entries: run, Certificate: c, before: frontier.Root()}
+	batch := Batch{First: query.From, Entries: run, Certificate: c, before: frontier.Root(), response: response}
 	batch.Results, batch.Outcomes = make([][]byte, run.Len()), make([][]byte, run.Len())
 	outcomes := wire.NewReader(response.GetPackedResults())
 	for i := range run.Len() {

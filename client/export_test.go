@@ -17,3 +17,8 @@ func StopAskingOthers(c *Client) {
 		c.lookups <- struct{}{}
 	}
 }
+
+// NetInParts is Net with streams of so many entries.
+func (r *Reader) NetInParts(ctx context.Context, query NetQuery, entries uint64) (NetCycle, error) {
+	return r.net(ctx, query, entries)
+}

@@ -33,9 +33,9 @@ type ruleIndex struct {
 
 // consent is what the command that is being judged has of a second name, and what it lacks.
 type consent struct {
-	given   string // the approver that has sent it
-	wanted  *rule  // the first whose approver it lacks
-	several bool   // it lacks another approver too
+	given      string // the approver that has sent it
+	wanted     *rule  // the first whose approver it lacks
+	cannotWait bool   // as when it lacks another approver too
 }
 
 // ruleOf may give nil. A flag in the account's extras spares all other accounts the look-up.
@@ -65,7 +65,7 @@ func (b *book) askApprover(r *rule) Code {
 	if b.consent.wanted == nil {
 		b.consent.wanted = r
 	}
-	b.consent.several = b.consent.several || b.consent.wanted.approver != r.approver
+	b.consent.cannotWait = b.consent.cannotWait || b.consent.wanted.approver != r.approver
 	return NeedsApproval
 }
 

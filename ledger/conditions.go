@@ -129,7 +129,7 @@ func needsVersion6(c Command) bool {
 		return c.Asset != ""
 	case Limit:
 		return c.Asset != ""
-	case Define, Spend, Approver, Approve, Reject:
+	case Define, Spend, Approver, Approve, Reject, Prepare, Settle:
 		return true
 	}
 	return false

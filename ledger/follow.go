@@ -60,7 +60,7 @@ func FollowLine(account, index uint64, line machine.Line, command []byte) (Step,
 			return Step{}, err
 		}
 		switch plain, _ := Unwrap(step.Command); plain.(type) {
-		case Post, Void:
+		case Post, Void, Settle:
 		default:
 			change, touched := plain.Change(account)
 			fits = fits && touched && change == line.Change

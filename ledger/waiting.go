@@ -41,7 +41,7 @@ type waitIndex struct {
 func (b *book) beginWait(submitter string, key Digest, contents uint64, refusal Result) Result {
 	wanted, n := b.consent.wanted, b.namesByText[submitter]
 	switch {
-	case b.consent.several || wanted.approver == submitter:
+	case b.consent.cannotWait || wanted.approver == submitter:
 		return refusal
 	case n != nil && n.waiting >= b.bounds[boundHolds]:
 		return Result{Code: Full}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,6 +42,7 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 		for i, kinds := 0, new(tallyv1.LedgerCommand).ProtoReflect().Descriptor().Oneofs().ByName("kind").Fields(); i < kinds.Len(); i++ {
 			unsent[string(kinds.Get(i).Name())] = true
 		}
+		var a answer
 		for _, step := range [][2]string{
 			{"admin", `"define": {"asset": "EUR", "decimals": 2}`},
 			{"admin", `"open": {"account": 0, "issuing": true, "asset": "EUR"}`},
@@ -70,6 +72,8 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 			{"alice", `"legs": {"transfers": [{"from": 2, "to": 3, "amount": 7, "payee": "bob"}, {"from": 3, "to": 2, "amount": 9}]}, ` + named("l1")},
 			{"alice", `"legs": {"transfers": [{"from": 2, "to": 3, "amount": 7}, {"from": 10, "to": 11, "amount": 9, "asset": "EUR"}]}, ` + named("l2")},
 			{"alice", `"mandate": {"account": 10, "name": "bob", "limit": 0, "asset": "EUR"}, ` + named("m2")},
+			{"admin", `"prepare": {"asset": "EUR", "since": 0, "until": 5, "transfers": [{"from": 0, "to": 10, "amount": 7}, {"from": 1, "to": 2, "amount": 8}]}`},
+			{"admin", `"settle": {"asset": "EUR", "since": 0, "until": 5, "prepared": PREVIOUS}, ` + named("c1")},
 			{"bob", `"approver": {"account": 3}`},
 			{"bob", `"approver": {"account": 3, "name": "alice", "threshold": 0, "timeout": "24h"}`},
 			{"alice", `"opaque": "end of day"`},
@@ -78,15 +82,17 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 			{"alice", `"close_batch": {"batch": "wages"}`},
 			{"alice", `"begin_run": {"batch": "rents", "run": 8, "file": "AQECAwQFBgcICQoLDA0ODw==", "lines": 1}`},
 		} {
-			sent := fields("{" + step[1] + "}")
-			a := users[step[0]].execute(sent)
-			if a.Error != "" {
+			sent := fields("{" + strings.Replace(step[1], "PREVIOUS", fmt.Sprint(a.Index), 1) + "}")
+			if a = users[step[0]].execute(sent); a.Error != "" {
 				t.Fatalf("%s gives %s: %s", step[1], a.Error, a.Message)
 			}
 			record := logtest.Must(b.users["admin"].Entry(b.Context(), a.Index, client.Freshness{MinIndex: a.Index + 1}))
 			logged, meant := logtest.Must(ledger.ParseCommand(record.Entry.Command)), logtest.Must(ledgerfields.Read(sent))
 			if !bytes.Equal(logged.Encode(), meant.Encode()) || string(record.Entry.Attachment) != sent.GetMemo() {
 				t.Errorf("%s is logged as %s, with the memo %q", step[1], ledgerfields.JSON(logged), record.Entry.Attachment)
+			}
+			if sent.GetSettle() != nil {
+				users["alice"].follow("", alices).wantPostings("a member of the cycle", b.postings(a.Index, alices))
 			}
 			message := sent.ProtoReflect()
 			delete(unsent, string(message.WhichOneof(message.Descriptor().Oneofs().ByName("kind")).Name()))
@@ -154,6 +160,8 @@ func TestACommandThatCouldNeverBeBookedIsNotSent(t *testing.T) {
 		`"approver": {"account": 2, "threshold": 5, "timeout": "1h"}`,
 		`"approve": {"entry": 5, "submitter": "bob"}, "freeze": {"account": 2}`,
 		`"reject": {}`,
+		`"settle": {"since": 5, "until": 5, "prepared": 9}`,
+		`"prepare": {"since": 0, "until": 5, "transfers": [{"from": 2, "to": 3, "amount": 1, "payee": "bob"}]}`,
 		`"define": {"asset": "EUR", "decimals": 258}`,
 		`"reserve": {"first": 18446744073709551615, "last": 1}`,
 		`"begin_run": {"batch": "b", "run": 1, "file": "AAEC"}`,

@@ -34,7 +34,7 @@ func TestTheDayEndsWithProvedBalances(t *testing.T) {
 	}
 	// West is in two legs of the cycle, and its statement must show neither them nor any other.
 	statement := c.MustRun("statement", "103", "--connection", c.UserDir("west"))
-	if !strings.Contains(statement, `"another name's legs, or holds that expired",-1200000,-191010`) || strings.Contains(statement, "CYCLE") {
+	if !strings.Contains(statement, `"another name's legs",-1200000,-191010`) || strings.Contains(statement, "CYCLE") {
 		t.Errorf("west's statement:\n%s", statement)
 	}
 }

@@ -7,7 +7,7 @@ import { base64, i64, text, u32, u64, u8 } from './verify/wire.js';
 
 export const [OPEN, LEGS, HOLD, POST, VOID, MANDATE, RETURN, LIMIT, FREEZE, CLOSE, RESERVE, NOTE] = [1, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13];
 export const [BEGIN_RUN, RUN_LINE, CLOSE_BATCH, POST_OF_PLACER, VOID_OF_PLACER, BEGIN_MARKED_RUN] = [17, 18, 19, 20, 21, 22];
-export const [DEFINE, OPEN_TO_BE_INVITED, APPROVER, APPROVE, REJECT] = [25, 26, 28, 29, 30];
+export const [DEFINE, OPEN_TO_BE_INVITED, APPROVER, APPROVE, REJECT, PREPARE, SETTLE] = [25, 26, 28, 29, 30, 31, 32];
 const [MAX_OPEN, MAX_LEGS, MAX_DECIMALS, MAX_TIMEOUT, DIGEST] = [100_000, 10_000, 18, 366 * 86_400_000, 16];
 const UNITS: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
 const SPAN = /(\d+(?:\.\d+)?)(ms|s|m|h)/g;
@@ -67,6 +67,12 @@ function leg({ from, to, amount, payee }: Omit<TransferCommand, '$typeName'>): U
   return [...p.amounts(need('from', from), need('to', to), need('amount', amount)), p.optionalName('the payee', payee)];
 }
 
+function cycle(m: { asset: string; since?: bigint; until?: bigint }): Uint8Array[] {
+  const [since, until] = [need('since', m.since), need('until', m.until)];
+  p.check(since < until, 'the cycle is empty');
+  return [p.assetText(m.asset), u64(since), u64(until)];
+}
+
 function hold(m: Omit<VoidCommand, '$typeName'>, own: number, ofPlacer: number): Uint8Array[] {
   p.check(m.hold === undefined, 'name the hold by its holdReference, and not by its index');
   const named = [u64(0n), p.referenceText('holdReference', m.holdReference)];
@@ -124,6 +130,11 @@ function operation({ case: kind, value: m }: LedgerCommand['kind']): Uint8Array[
       const rule = removes ? [Buffer.alloc(20)] : [p.nameText('the approver', m.name), amountOf('threshold', m.threshold, 0n), timeout(m.timeout)];
       return [u8(APPROVER), accountOf(m), ...rule];
     }
+    case 'prepare':
+      p.check(m.transfers.length <= MAX_LEGS && !m.transfers.some(({ payee, asset }) => payee || asset), 'a cycle has up to 10,000 bare legs');
+      return [u8(PREPARE), ...cycle(m), u32(m.transfers.length), ...m.transfers.flatMap((each) => leg(each).slice(0, -1))];
+    case 'settle':
+      return [u8(SETTLE), ...cycle(m), u64(need('prepared', m.prepared))];
     case 'reject':
       return [u8(REJECT), u64(need('entry', m.entry))];
     case 'opaque':

@@ -9,7 +9,7 @@ import { Decoder, HASH, base64 } from './verify/wire.js';
 const CODES = ['ok', 'malformed', 'invalid', 'denied', 'no_account', 'exists', 'overdraft', 'overflow', 'full', 'duplicate'].concat(
   ['reference_reused', 'too_old', 'wrong_asset', 'wrong_payee', 'frozen', 'closed', 'reserved', 'no_hold', 'over_limit'],
   ['no_payment', 'not_empty', 'out_of_turn', 'overlap', 'batch_changed', 'displaced', 'no_batch', 'unknown_owner'],
-  ['waiting', 'needs_approval', 'not_waiting'],
+  ['waiting', 'needs_approval', 'not_waiting', 'wrong_cycle'],
 );
 
 /** A command with the checked proof that it is in the log. */

@@ -121,6 +121,12 @@ func (r *reader) kind(m *tallyv1.LedgerCommand) ledger.Command {
 		return ledger.Spend{Owner: k.Spend.GetOwner(), Texts: k.Spend.GetTexts(), Last: k.Spend.GetLast()}
 	case *tallyv1.LedgerCommand_Approver:
 		return r.approver(k.Approver)
+	case *tallyv1.LedgerCommand_Prepare:
+		p := k.Prepare
+		return ledger.Prepare{Cycle: r.cycle(p.GetAsset(), p.Since, p.Until), Legs: r.legs(p.GetTransfers())}
+	case *tallyv1.LedgerCommand_Settle:
+		s := k.Settle
+		return ledger.Settle{Cycle: r.cycle(s.GetAsset(), s.Since, s.Until), Prepared: need(r, "prepared", s.Prepared)}
 	case *tallyv1.LedgerCommand_Reject:
 		return ledger.Reject{Entry: need(r, "entry", k.Reject.Entry)}
 	case *tallyv1.LedgerCommand_Opaque:
@@ -148,6 +154,10 @@ func (r *reader) approver(m *tallyv1.ApproverCommand) ledger.Approver {
 		a.Threshold, a.Timeout = need(r, "threshold", m.Threshold), r.timeout(m.GetTimeout())
 	}
 	return a
+}
+
+func (r *reader) cycle(asset string, since, until *uint64) ledger.Cycle {
+	return ledger.Cycle{Asset: asset, Since: need(r, "since", since), Until: need(r, "until", until)}
 }
 
 func (r *reader) transfer(m *tallyv1.TransferCommand) ledger.Transfer {

@@ -48,11 +48,11 @@ func Write(c ledger.Command) *tallyv1.LedgerCommand {
 	case ledger.Transfer:
 		m.Kind = &tallyv1.LedgerCommand_Transfer{Transfer: transfer(c)}
 	case ledger.Legs:
-		legs := new(tallyv1.LegsCommand)
-		for _, leg := range c {
-			legs.Transfers = append(legs.Transfers, transfer(leg))
-		}
-		m.Kind = &tallyv1.LedgerCommand_Legs{Legs: legs}
+		m.Kind = &tallyv1.LedgerCommand_Legs{Legs: &tallyv1.LegsCommand{Transfers: transfers(c)}}
+	case ledger.Prepare:
+		m.Kind = &tallyv1.LedgerCommand_Prepare{Prepare: &tallyv1.PrepareCommand{Asset: text(c.Asset), Since: &c.Since, Until: &c.Until, Transfers: transfers(c.Legs)}}
+	case ledger.Settle:
+		m.Kind = &tallyv1.LedgerCommand_Settle{Settle: &tallyv1.SettleCommand{Asset: text(c.Asset), Since: &c.Since, Until: &c.Until, Prepared: &c.Prepared}}
 	case ledger.Hold:
 		m.Kind = &tallyv1.LedgerCommand_Hold{Hold: &tallyv1.HoldCommand{From: &c.From, To: &c.To, Amount: &c.Amount, Payee: text(c.Payee), Timeout: c.Timeout.String(), Asset: text(c.Asset)}}
 	case ledger.Post:
@@ -114,6 +114,13 @@ func text(s string) string { return strings.ToValidUTF8(s, "\ufffd") }
 
 func transfer(t ledger.Transfer) *tallyv1.TransferCommand {
 	return &tallyv1.TransferCommand{From: &t.From, To: &t.To, Amount: &t.Amount, Payee: text(t.Payee), Asset: text(t.Asset)}
+}
+
+func transfers(legs ledger.Legs) (all []*tallyv1.TransferCommand) {
+	for _, leg := range legs {
+		all = append(all, transfer(leg))
+	}
+	return all
 }
 
 func holdIndex(h ledger.HoldID) *uint64 {

@@ -30,8 +30,16 @@ type movementView struct {
 	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
-// hiddenSummary stands for an entry of which the account's owner sees only its own line.
-const hiddenSummary = "another name's legs, or holds that expired"
+// hiddenSummary stands for an entry of which the account's owner sees only its own line. An expiry changes no balance.
+func hiddenSummary(m client.Movement) string {
+	switch {
+	case m.Expired():
+		return "holds expired"
+	case m.Step.Change != 0:
+		return "another name's legs"
+	}
+	return "another name's legs, or holds that expired"
+}
 
 func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) movementView {
 	v := movementView{entryView: entryView{Index: m.Index}, Account: account, Change: m.Step.Change, Counterparty: m.Counterparty, Hidden: m.Hidden, Unconfirmed: m.Unconfirmed}
@@ -49,10 +57,10 @@ func viewMovement(genesis verify.Genesis, account uint64, m client.Movement) mov
 
 func summarizeMovement(m client.Movement) string {
 	if m.Unconfirmed != "" {
-		return hiddenSummary + " (not proved: the word of " + m.Unconfirmed + ")"
+		return hiddenSummary(m) + " (not proved: the word of " + m.Unconfirmed + ")"
 	}
 	if m.Hidden {
-		return hiddenSummary
+		return hiddenSummary(m)
 	}
 	return ledger.Describe(m.Step.Command)
 }

@@ -18,7 +18,7 @@ func (a *app) settleCommands() []*cobra.Command {
 	return []*cobra.Command{
 		a.legsCommand(), a.holdCommand(), a.postCommand(), a.voidCommand(), a.mandateCommand(), a.returnCommand(),
 		a.limitCommand(), a.freezeCommand("freeze", true), a.freezeCommand("unfreeze", false), a.closeCommand(), a.reserveCommand(), a.assetCommand(),
-		a.approverCommand(), a.approvalsCommand(), a.approveCommand(), a.rejectCommand(),
+		a.approverCommand(), a.approvalsCommand(), a.approveCommand(), a.rejectCommand(), a.netCommand(), a.settleCommand(),
 	}
 }
 

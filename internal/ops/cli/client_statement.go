@@ -177,14 +177,15 @@ func numberCell(number *uint64) string {
 	return strconv.FormatUint(*number, 10)
 }
 
-func writeSummary(w io.Writer, s client.StatementSummary) {
-	place := func(index uint64, at time.Time) string {
-		if at.IsZero() {
-			return fmt.Sprintf("index %d", index)
-		}
-		return fmt.Sprintf("%s (index %d)", at.Format(timeLayout), index)
+func placeInLog(index uint64, at time.Time) string {
+	if at.IsZero() {
+		return fmt.Sprintf("index %d", index)
 	}
-	fmt.Fprintf(w, "Account %d has %d movements from %s up to %s.\n", s.Account, s.Movements, place(s.Since, s.SinceTime), place(s.Until, s.UntilTime))
+	return fmt.Sprintf("%s (index %d)", at.Format(timeLayout), index)
+}
+
+func writeSummary(w io.Writer, s client.StatementSummary) {
+	fmt.Fprintf(w, "Account %d has %d movements from %s up to %s.\n", s.Account, s.Movements, placeInLog(s.Since, s.SinceTime), placeInLog(s.Until, s.UntilTime))
 	fmt.Fprintf(w, "From an opening balance of %d, that leaves %d%s.\n", s.Opening, s.Closing, strings.TrimRight(" "+plain(s.Asset), " "))
 	if s.Proved {
 		fmt.Fprintf(w, "Proved: its owner is %s, both balances are right, and no movement is missing.\n", plain(s.Owner))

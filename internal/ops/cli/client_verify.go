@@ -44,8 +44,8 @@ func (a *app) verifyCommand() *cobra.Command {
 	var genesisPath string
 	command := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a saved receipt or JSON statement, offline",
-		Long: `Check a receipt or a statement against the genesis file alone. The file carries the membership changes that it needs.
+		Short: "Check a saved receipt, JSON statement or cycle, offline",
+		Long: `Check a receipt, a statement or a cycle against the genesis file alone. The file carries the membership changes that it needs.
 Only what the file proves is shown.
 
 The exit code is 6 if the file does not verify. For a ledger command it is 0 only if the result is proved and accepted,
@@ -56,6 +56,11 @@ The exit code is 6 if the file does not verify. For a ledger command it is 0 onl
 		RunE: func(_ *cobra.Command, args []string) error {
 			genesis, err := a.genesisFrom(genesisPath)
 			if err != nil {
+				return err
+			}
+			if cycle, err := readCycle(genesis, args[0]); err == nil {
+				return a.printCycle(cycle)
+			} else if !errors.Is(err, client.ErrNotCycle) {
 				return err
 			}
 			if err := a.verifyStatement(genesis, args[0]); !errors.Is(err, client.ErrNotStatement) {

@@ -12,7 +12,7 @@ var helpGroups = []struct{ title, commands string }{
 	{"Daily use: run a cluster", "dev init voter notary learner use credentials"},
 	{"Daily use: pay and read", "open transfer bulk balance accounts history statement verify"},
 	{"Daily use: operate", "status replace backup upgrade audit"},
-	{"More of the ledger", "approvals approve approver asset batch close find follow freeze hold legs limit mandate post reject reserve return unfreeze void"},
+	{"More of the ledger", "approvals approve approver asset batch close find follow freeze hold legs limit mandate net post reject reserve return settle unfreeze void"},
 	{"The log itself", "entry id lookup prove query submit tail"},
 	{"More operations", "archive bench bounds branch export forget health join move profile release"},
 	{"Recovery", "evidence restore resume state successor"},

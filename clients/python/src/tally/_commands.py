@@ -28,7 +28,7 @@ from .verify.wire import i64, text, u8, u32, u64
 
 OPEN, LEGS, HOLD, POST, VOID, MANDATE, RETURN, LIMIT, FREEZE, CLOSE, RESERVE, NOTE = 1, *range(3, 14)
 RUN_LINE, CLOSE_BATCH, POST_OF_PLACER, VOID_OF_PLACER, DEFINE, OPEN_TO_BE_INVITED = 18, 19, 20, 21, 25, 26
-_BEGIN_RUN, _BEGIN_MARKED_RUN, _APPROVER, APPROVE, _REJECT = 17, 22, 28, 29, 30
+_BEGIN_RUN, _BEGIN_MARKED_RUN, _APPROVER, APPROVE, _REJECT, _PREPARE, _SETTLE = 17, 22, 28, 29, 30, 31, 32
 _MAX_OPEN, _MAX_LEGS, _MAX_DECIMALS, _MAX_TIMEOUT, _DIGEST = 100_000, 10_000, 18, 366 * 86_400_000, 16
 _UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}
 _SPAN = r"([0-9]+(?:\.[0-9]+)?)(ms|s|m|h)"
@@ -90,8 +90,17 @@ def _digest(value: bytes) -> bytes:
     return value or bytes(_DIGEST)
 
 
+def _amounts(m: Message, amount: str = "amount") -> bytes:
+    return amounts(_need(m, "from"), _need(m, "to"), _need(m, amount))
+
+
 def _leg(m: Any) -> bytes:
-    return amounts(_need(m, "from"), _need(m, "to"), _need(m, "amount")) + optional_name("the payee", m.payee)
+    return _amounts(m) + optional_name("the payee", m.payee)
+
+
+def _cycle(m: Any) -> bytes:
+    _check(_need(m, "since") < _need(m, "until"), "the cycle is empty")
+    return asset_text(m.asset) + u64(m.since) + u64(m.until)
 
 
 def _hold(m: Any, own: int, of_placer: int) -> bytes:
@@ -128,7 +137,7 @@ def _operation(kind: str | None, m: Any) -> bytes:
             return in_assets(u8(MANDATE) + u64(_need(m, "account")) + name_text("the name", m.name) + _amount(m, "limit", 0), m.asset)
         case "return":
             payment = name_text("the submitter", m.submitter) + reference_text("payment_reference", m.payment_reference)
-            payment += i64(milliseconds(_date(m.payment_date))) + amounts(_need(m, "from"), _need(m, "to"), _need(m, "paid"))
+            payment += i64(milliseconds(_date(m.payment_date))) + _amounts(m, "paid")
             return in_assets(u8(RETURN) + payment + _amount(m, "amount", 1), m.asset)
         case "limit":
             return in_assets(u8(LIMIT) + u64(_need(m, "account")) + _amount(m, "credit", 0), m.asset)
@@ -146,6 +155,11 @@ def _operation(kind: str | None, m: Any) -> bytes:
             removes = not (m.name or m.HasField("threshold") or m.timeout)
             rule = bytes(20) if removes else name_text("the approver", m.name) + _amount(m, "threshold", 0) + _timeout(m.timeout)
             return u8(_APPROVER) + u64(_need(m, "account")) + rule
+        case "prepare":
+            _check(len(m.transfers) <= _MAX_LEGS and not any(t.payee or t.asset for t in m.transfers), "a cycle has up to 10,000 bare legs")
+            return u8(_PREPARE) + _cycle(m) + u32(len(m.transfers)) + b"".join(map(_amounts, m.transfers))
+        case "settle":
+            return u8(_SETTLE) + _cycle(m) + u64(_need(m, "prepared"))
         case "reject":
             return u8(_REJECT) + u64(_need(m, "entry"))
         case "opaque":

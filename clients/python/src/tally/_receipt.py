@@ -12,7 +12,7 @@ from .verify.wire import HASH, to_base64
 _CODES = ["ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow", "full", "duplicate"]
 _CODES += ["reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit"]
 _CODES += ["no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner"]
-_CODES += ["waiting", "needs_approval", "not_waiting"]
+_CODES += ["waiting", "needs_approval", "not_waiting", "wrong_cycle"]
 
 
 class SavedEntry(NamedTuple):

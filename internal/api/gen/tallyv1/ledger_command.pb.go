@@ -70,6 +70,8 @@ type LedgerCommand struct {
 	//	*LedgerCommand_Spend
 	//	*LedgerCommand_Approver
 	//	*LedgerCommand_Reject
+	//	*LedgerCommand_Prepare
+	//	*LedgerCommand_Settle
 	Kind          isLedgerCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -375,6 +377,24 @@ func (x *LedgerCommand) GetReject() *RejectCommand {
 	return nil
 }
 
+func (x *LedgerCommand) GetPrepare() *PrepareCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCommand) GetSettle() *SettleCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerCommand_Settle); ok {
+			return x.Settle
+		}
+	}
+	return nil
+}
+
 type isLedgerCommand_Kind interface {
 	isLedgerCommand_Kind()
 }
@@ -473,6 +493,14 @@ type LedgerCommand_Reject struct {
 	Reject *RejectCommand `protobuf:"bytes,32,opt,name=reject,proto3,oneof"`
 }
 
+type LedgerCommand_Prepare struct {
+	Prepare *PrepareCommand `protobuf:"bytes,33,opt,name=prepare,proto3,oneof"`
+}
+
+type LedgerCommand_Settle struct {
+	Settle *SettleCommand `protobuf:"bytes,34,opt,name=settle,proto3,oneof"`
+}
+
 func (*LedgerCommand_Open) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Transfer) isLedgerCommand_Kind() {}
@@ -518,6 +546,10 @@ func (*LedgerCommand_Spend) isLedgerCommand_Kind() {}
 func (*LedgerCommand_Approver) isLedgerCommand_Kind() {}
 
 func (*LedgerCommand_Reject) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Prepare) isLedgerCommand_Kind() {}
+
+func (*LedgerCommand_Settle) isLedgerCommand_Kind() {}
 
 // Reference is the sender's own name for a command, such as an end-to-end id.
 type Reference struct {
@@ -1491,6 +1523,145 @@ func (x *RejectCommand) GetEntry() uint64 {
 	return 0
 }
 
+// PrepareCommand stores the legs that will settle an asset's payments in the entries from since up to until. tally settle sends it.
+type PrepareCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Asset string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Since *uint64                `protobuf:"varint,2,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Until *uint64                `protobuf:"varint,3,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	// With no payees or assets.
+	Transfers     []*TransferCommand `protobuf:"bytes,4,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareCommand) Reset() {
+	*x = PrepareCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareCommand) ProtoMessage() {}
+
+func (x *PrepareCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareCommand.ProtoReflect.Descriptor instead.
+func (*PrepareCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PrepareCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *PrepareCommand) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *PrepareCommand) GetUntil() uint64 {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return 0
+}
+
+func (x *PrepareCommand) GetTransfers() []*TransferCommand {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+// SettleCommand books the legs that were prepared in an entry.
+type SettleCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         string                 `protobuf:"bytes,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Since         *uint64                `protobuf:"varint,2,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Until         *uint64                `protobuf:"varint,3,opt,name=until,proto3,oneof" json:"until,omitempty"`
+	Prepared      *uint64                `protobuf:"varint,4,opt,name=prepared,proto3,oneof" json:"prepared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleCommand) Reset() {
+	*x = SettleCommand{}
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleCommand) ProtoMessage() {}
+
+func (x *SettleCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleCommand.ProtoReflect.Descriptor instead.
+func (*SettleCommand) Descriptor() ([]byte, []int) {
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *SettleCommand) GetAsset() string {
+	if x != nil {
+		return x.Asset
+	}
+	return ""
+}
+
+func (x *SettleCommand) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *SettleCommand) GetUntil() uint64 {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return 0
+}
+
+func (x *SettleCommand) GetPrepared() uint64 {
+	if x != nil && x.Prepared != nil {
+		return *x.Prepared
+	}
+	return 0
+}
+
 // SpendCommand logs references that the ledger forgot before version 6. tally upgrade finish sends it.
 type SpendCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1504,7 +1675,7 @@ type SpendCommand struct {
 
 func (x *SpendCommand) Reset() {
 	*x = SpendCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1687,7 @@ func (x *SpendCommand) String() string {
 func (*SpendCommand) ProtoMessage() {}
 
 func (x *SpendCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[15]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1700,7 @@ func (x *SpendCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendCommand.ProtoReflect.Descriptor instead.
 func (*SpendCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{15}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SpendCommand) GetOwner() string {
@@ -1562,7 +1733,7 @@ type AccountCommand struct {
 
 func (x *AccountCommand) Reset() {
 	*x = AccountCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1745,7 @@ func (x *AccountCommand) String() string {
 func (*AccountCommand) ProtoMessage() {}
 
 func (x *AccountCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[16]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1758,7 @@ func (x *AccountCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountCommand.ProtoReflect.Descriptor instead.
 func (*AccountCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{16}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccountCommand) GetAccount() uint64 {
@@ -1609,7 +1780,7 @@ type RangeCommand struct {
 
 func (x *RangeCommand) Reset() {
 	*x = RangeCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1792,7 @@ func (x *RangeCommand) String() string {
 func (*RangeCommand) ProtoMessage() {}
 
 func (x *RangeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[17]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1805,7 @@ func (x *RangeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCommand.ProtoReflect.Descriptor instead.
 func (*RangeCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{17}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeCommand) GetFirst() uint64 {
@@ -1682,7 +1853,7 @@ type BeginRunCommand struct {
 
 func (x *BeginRunCommand) Reset() {
 	*x = BeginRunCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1865,7 @@ func (x *BeginRunCommand) String() string {
 func (*BeginRunCommand) ProtoMessage() {}
 
 func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[18]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1878,7 @@ func (x *BeginRunCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRunCommand.ProtoReflect.Descriptor instead.
 func (*BeginRunCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{18}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BeginRunCommand) GetBatch() string {
@@ -1779,7 +1950,7 @@ type RunLine struct {
 
 func (x *RunLine) Reset() {
 	*x = RunLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1962,7 @@ func (x *RunLine) String() string {
 func (*RunLine) ProtoMessage() {}
 
 func (x *RunLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[19]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1975,7 @@ func (x *RunLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunLine.ProtoReflect.Descriptor instead.
 func (*RunLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{19}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RunLine) GetRun() uint64 {
@@ -1838,7 +2009,7 @@ type CloseBatchCommand struct {
 
 func (x *CloseBatchCommand) Reset() {
 	*x = CloseBatchCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2021,7 @@ func (x *CloseBatchCommand) String() string {
 func (*CloseBatchCommand) ProtoMessage() {}
 
 func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[20]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2034,7 @@ func (x *CloseBatchCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseBatchCommand.ProtoReflect.Descriptor instead.
 func (*CloseBatchCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CloseBatchCommand) GetBatch() string {
@@ -1887,7 +2058,7 @@ type BeginFileCommand struct {
 
 func (x *BeginFileCommand) Reset() {
 	*x = BeginFileCommand{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2070,7 @@ func (x *BeginFileCommand) String() string {
 func (*BeginFileCommand) ProtoMessage() {}
 
 func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[21]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2083,7 @@ func (x *BeginFileCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginFileCommand.ProtoReflect.Descriptor instead.
 func (*BeginFileCommand) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{21}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BeginFileCommand) GetFile() []byte {
@@ -1956,7 +2127,7 @@ type FileLine struct {
 
 func (x *FileLine) Reset() {
 	*x = FileLine{}
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2139,7 @@ func (x *FileLine) String() string {
 func (*FileLine) ProtoMessage() {}
 
 func (x *FileLine) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_ledger_command_proto_msgTypes[22]
+	mi := &file_tally_v1_ledger_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2152,7 @@ func (x *FileLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileLine.ProtoReflect.Descriptor instead.
 func (*FileLine) Descriptor() ([]byte, []int) {
-	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{22}
+	return file_tally_v1_ledger_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FileLine) GetFile() []byte {
@@ -2023,7 +2194,7 @@ var File_tally_v1_ledger_command_proto protoreflect.FileDescriptor
 
 const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\x96\v\n" +
+	"\x1dtally/v1/ledger_command.proto\x12\btally.v1\"\xff\v\n" +
 	"\rLedgerCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04memo\x18\x02 \x01(\tR\x04memo\x121\n" +
@@ -2058,7 +2229,9 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x06define\x18\x1d \x01(\v2\x17.tally.v1.DefineCommandH\x00R\x06define\x12.\n" +
 	"\x05spend\x18\x1e \x01(\v2\x16.tally.v1.SpendCommandH\x00R\x05spend\x127\n" +
 	"\bapprover\x18\x1f \x01(\v2\x19.tally.v1.ApproverCommandH\x00R\bapprover\x121\n" +
-	"\x06reject\x18  \x01(\v2\x17.tally.v1.RejectCommandH\x00R\x06rejectB\x06\n" +
+	"\x06reject\x18  \x01(\v2\x17.tally.v1.RejectCommandH\x00R\x06reject\x124\n" +
+	"\aprepare\x18! \x01(\v2\x18.tally.v1.PrepareCommandH\x00R\aprepare\x121\n" +
+	"\x06settle\x18\" \x01(\v2\x17.tally.v1.SettleCommandH\x00R\x06settleB\x06\n" +
 	"\x04kind\"3\n" +
 	"\tReference\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x12\n" +
@@ -2157,7 +2330,22 @@ const file_tally_v1_ledger_command_proto_rawDesc = "" +
 	"\x06_entry\"4\n" +
 	"\rRejectCommand\x12\x19\n" +
 	"\x05entry\x18\x01 \x01(\x04H\x00R\x05entry\x88\x01\x01B\b\n" +
-	"\x06_entry\"N\n" +
+	"\x06_entry\"\xa9\x01\n" +
+	"\x0ePrepareCommand\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x19\n" +
+	"\x05since\x18\x02 \x01(\x04H\x00R\x05since\x88\x01\x01\x12\x19\n" +
+	"\x05until\x18\x03 \x01(\x04H\x01R\x05until\x88\x01\x01\x127\n" +
+	"\ttransfers\x18\x04 \x03(\v2\x19.tally.v1.TransferCommandR\ttransfersB\b\n" +
+	"\x06_sinceB\b\n" +
+	"\x06_until\"\x9d\x01\n" +
+	"\rSettleCommand\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\tR\x05asset\x12\x19\n" +
+	"\x05since\x18\x02 \x01(\x04H\x00R\x05since\x88\x01\x01\x12\x19\n" +
+	"\x05until\x18\x03 \x01(\x04H\x01R\x05until\x88\x01\x01\x12\x1f\n" +
+	"\bprepared\x18\x04 \x01(\x04H\x02R\bprepared\x88\x01\x01B\b\n" +
+	"\x06_sinceB\b\n" +
+	"\x06_untilB\v\n" +
+	"\t_prepared\"N\n" +
 	"\fSpendCommand\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05texts\x18\x02 \x03(\tR\x05texts\x12\x12\n" +
@@ -2211,7 +2399,7 @@ func file_tally_v1_ledger_command_proto_rawDescGZIP() []byte {
 	return file_tally_v1_ledger_command_proto_rawDescData
 }
 
-var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tally_v1_ledger_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*LedgerCommand)(nil),     // 0: tally.v1.LedgerCommand
 	(*Reference)(nil),         // 1: tally.v1.Reference
@@ -2228,19 +2416,21 @@ var file_tally_v1_ledger_command_proto_goTypes = []any{
 	(*ApproverCommand)(nil),   // 12: tally.v1.ApproverCommand
 	(*Approval)(nil),          // 13: tally.v1.Approval
 	(*RejectCommand)(nil),     // 14: tally.v1.RejectCommand
-	(*SpendCommand)(nil),      // 15: tally.v1.SpendCommand
-	(*AccountCommand)(nil),    // 16: tally.v1.AccountCommand
-	(*RangeCommand)(nil),      // 17: tally.v1.RangeCommand
-	(*BeginRunCommand)(nil),   // 18: tally.v1.BeginRunCommand
-	(*RunLine)(nil),           // 19: tally.v1.RunLine
-	(*CloseBatchCommand)(nil), // 20: tally.v1.CloseBatchCommand
-	(*BeginFileCommand)(nil),  // 21: tally.v1.BeginFileCommand
-	(*FileLine)(nil),          // 22: tally.v1.FileLine
+	(*PrepareCommand)(nil),    // 15: tally.v1.PrepareCommand
+	(*SettleCommand)(nil),     // 16: tally.v1.SettleCommand
+	(*SpendCommand)(nil),      // 17: tally.v1.SpendCommand
+	(*AccountCommand)(nil),    // 18: tally.v1.AccountCommand
+	(*RangeCommand)(nil),      // 19: tally.v1.RangeCommand
+	(*BeginRunCommand)(nil),   // 20: tally.v1.BeginRunCommand
+	(*RunLine)(nil),           // 21: tally.v1.RunLine
+	(*CloseBatchCommand)(nil), // 22: tally.v1.CloseBatchCommand
+	(*BeginFileCommand)(nil),  // 23: tally.v1.BeginFileCommand
+	(*FileLine)(nil),          // 24: tally.v1.FileLine
 }
 var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	1,  // 0: tally.v1.LedgerCommand.reference:type_name -> tally.v1.Reference
-	22, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
-	19, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
+	24, // 1: tally.v1.LedgerCommand.line:type_name -> tally.v1.FileLine
+	21, // 2: tally.v1.LedgerCommand.run_line:type_name -> tally.v1.RunLine
 	13, // 3: tally.v1.LedgerCommand.approve:type_name -> tally.v1.Approval
 	2,  // 4: tally.v1.LedgerCommand.open:type_name -> tally.v1.OpenCommand
 	3,  // 5: tally.v1.LedgerCommand.transfer:type_name -> tally.v1.TransferCommand
@@ -2251,24 +2441,27 @@ var file_tally_v1_ledger_command_proto_depIdxs = []int32{
 	8,  // 10: tally.v1.LedgerCommand.mandate:type_name -> tally.v1.MandateCommand
 	9,  // 11: tally.v1.LedgerCommand.return:type_name -> tally.v1.ReturnCommand
 	10, // 12: tally.v1.LedgerCommand.limit:type_name -> tally.v1.LimitCommand
-	16, // 13: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
-	16, // 14: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
-	16, // 15: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
-	17, // 16: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
-	17, // 17: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
-	21, // 18: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
-	18, // 19: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
-	20, // 20: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
+	18, // 13: tally.v1.LedgerCommand.freeze:type_name -> tally.v1.AccountCommand
+	18, // 14: tally.v1.LedgerCommand.unfreeze:type_name -> tally.v1.AccountCommand
+	18, // 15: tally.v1.LedgerCommand.close:type_name -> tally.v1.AccountCommand
+	19, // 16: tally.v1.LedgerCommand.reserve:type_name -> tally.v1.RangeCommand
+	19, // 17: tally.v1.LedgerCommand.release:type_name -> tally.v1.RangeCommand
+	23, // 18: tally.v1.LedgerCommand.begin_file:type_name -> tally.v1.BeginFileCommand
+	20, // 19: tally.v1.LedgerCommand.begin_run:type_name -> tally.v1.BeginRunCommand
+	22, // 20: tally.v1.LedgerCommand.close_batch:type_name -> tally.v1.CloseBatchCommand
 	11, // 21: tally.v1.LedgerCommand.define:type_name -> tally.v1.DefineCommand
-	15, // 22: tally.v1.LedgerCommand.spend:type_name -> tally.v1.SpendCommand
+	17, // 22: tally.v1.LedgerCommand.spend:type_name -> tally.v1.SpendCommand
 	12, // 23: tally.v1.LedgerCommand.approver:type_name -> tally.v1.ApproverCommand
 	14, // 24: tally.v1.LedgerCommand.reject:type_name -> tally.v1.RejectCommand
-	3,  // 25: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 25: tally.v1.LedgerCommand.prepare:type_name -> tally.v1.PrepareCommand
+	16, // 26: tally.v1.LedgerCommand.settle:type_name -> tally.v1.SettleCommand
+	3,  // 27: tally.v1.LegsCommand.transfers:type_name -> tally.v1.TransferCommand
+	3,  // 28: tally.v1.PrepareCommand.transfers:type_name -> tally.v1.TransferCommand
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_ledger_command_proto_init() }
@@ -2300,6 +2493,8 @@ func file_tally_v1_ledger_command_proto_init() {
 		(*LedgerCommand_Spend)(nil),
 		(*LedgerCommand_Approver)(nil),
 		(*LedgerCommand_Reject)(nil),
+		(*LedgerCommand_Prepare)(nil),
+		(*LedgerCommand_Settle)(nil),
 	}
 	file_tally_v1_ledger_command_proto_msgTypes[2].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[3].OneofWrappers = []any{}
@@ -2313,15 +2508,17 @@ func file_tally_v1_ledger_command_proto_init() {
 	file_tally_v1_ledger_command_proto_msgTypes[12].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[13].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[15].OneofWrappers = []any{}
 	file_tally_v1_ledger_command_proto_msgTypes[16].OneofWrappers = []any{}
-	file_tally_v1_ledger_command_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[18].OneofWrappers = []any{}
+	file_tally_v1_ledger_command_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_ledger_command_proto_rawDesc), len(file_tally_v1_ledger_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -128,7 +128,7 @@ func (l *Ledger) findWait(fits func(*wait) bool) *wait {
 
 func (l *Ledger) beginWait(c Command) Code {
 	first := l.lacking[0]
-	if first.approver == l.submitter || slices.ContainsFunc(l.lacking, func(r *rule) bool { return r.approver != first.approver }) {
+	if c.Op == OpSettle || first.approver == l.submitter || slices.ContainsFunc(l.lacking, func(r *rule) bool { return r.approver != first.approver }) {
 		return needsApproval
 	}
 	l.leg = 0

@@ -50,6 +50,8 @@ const (
 	OpApprover
 	opApprove
 	OpReject
+	OpPrepare
+	OpSettle
 )
 
 func (r Run) marked() bool { return r.Compared != 0 || r.Asked != 0 }
@@ -64,7 +66,7 @@ func (c Command) needsVersion4() bool {
 }
 
 func (c Command) needsVersion6() bool {
-	return c.After != 0 || c.inAssets() || c.ToBeInvited || c.Approves != nil || slices.Contains([]Op{OpDefine, OpSpend, OpApprover, OpReject}, c.Op)
+	return c.After != 0 || c.inAssets() || c.ToBeInvited || c.Approves != nil || slices.Contains([]Op{OpDefine, OpSpend, OpApprover, OpReject, OpPrepare, OpSettle}, c.Op)
 }
 
 // expected gives the fields that say which asset each amount must be in.
@@ -72,7 +74,7 @@ func (c *Command) expected() (assets []*string) {
 	if slices.Contains([]Op{OpTransfer, OpHold, OpPost, OpMandate, OpReturn, OpLimit}, c.Op) {
 		return []*string{&c.In}
 	}
-	for i := range c.Legs {
+	for i := 0; c.Op == OpLegs && i < len(c.Legs); i++ {
 		assets = append(assets, &c.Legs[i].In)
 	}
 	return assets
@@ -127,7 +129,8 @@ type Command struct {
 
 	Leg           // of a transfer or hold, or the payment of a return; an open uses From and Amount, and an approver Amount
 	Legs          []Leg
-	Account, Last uint64 // the first and last number, a hold's or a wait's index, or a file's digest
+	Account, Last uint64 // the first and last number, a cycle's ends, a hold's or a wait's index, or a file's digest
+	Prepared      uint64
 	Count         uint32
 	Flag          bool // issuing, frozen, release or last
 	ToBeInvited   bool
@@ -257,6 +260,16 @@ func (c *Command) visit(x *codec) bool {
 	case OpApprover:
 		x.fields(&c.Account, &c.Name, &c.Amount, &c.Number)
 		return !c.Plain && c.Number >= 0 && c.Number <= math.MaxInt64/1_000_000
+	case OpPrepare:
+		count := uint32(len(c.Legs))
+		if x.fields(&c.Asset, &c.Account, &c.Last, &count); x.in != nil {
+			c.Legs = make([]Leg, min(int(count), len(x.in.rest)+1))
+		}
+		for i := range c.Legs {
+			x.fields(&c.Legs[i].From, &c.Legs[i].To, &c.Legs[i].Amount)
+		}
+	case OpSettle:
+		x.fields(&c.Asset, &c.Account, &c.Last, &c.Prepared)
 	case OpReject:
 		x.fields(&c.Account)
 	case OpSpend:
@@ -423,6 +436,8 @@ func (c Command) valid(version uint64) bool {
 		return owner && c.Account <= c.Last
 	case OpDefine:
 		return validAsset(c.Asset) && c.Decimals <= 18
+	case OpPrepare, OpSettle:
+		return validAsset(c.Asset) && c.Account < c.Last && (len(c.Legs) == 0 || Command{Op: OpLegs, Legs: c.Legs}.valid(version))
 	case OpApprover:
 		return validName(c.Name) && c.Amount >= 0 && c.Number > 0 && c.Number <= 366*dayMs || c.Name == "" && c.Amount == 0 && c.Number == 0
 	case OpSpend:

@@ -43,11 +43,12 @@ const (
 	UnknownOwner = Codes
 )
 
-// The codes of approvals.
+// The codes of approvals and cycles.
 const (
 	Waiting = UnknownOwner + 1 + iota
 	needsApproval
 	notWaiting
+	wrongCycle
 )
 
 // when gives the code if it applies. cmp.Or then picks the first check that failed.
@@ -106,14 +107,15 @@ type numbers struct {
 type Ledger struct {
 	issuer string
 	facts
-	accounts map[uint64]past[*record.Account]
-	holds    map[uint64]past[*Hold]
-	standing []*Hold
-	mandates map[grant]past[*int64]
-	ranges   []numbers
-	decimals map[string]uint8
-	opened   map[string]uint64
-	files    map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
+	accounts          map[uint64]past[*record.Account]
+	holds             map[uint64]past[*Hold]
+	standing          []*Hold
+	mandates          map[grant]past[*int64]
+	ranges            []numbers
+	decimals          map[string]uint8
+	settled, prepared map[string]cycle
+	opened            map[string]uint64
+	files             map[string]map[[2]uint64]uint32 // how many lines each of a name's files has
 	memory
 	approvals
 	payers     map[string]*payer
@@ -136,6 +138,7 @@ func NewLedger(issuer string) *Ledger {
 		issuer: issuer, chains: map[string]past[link]{}, facts: facts{holders: map[string]bool{}, rows: map[fact]uint64{}, bounds: map[string]uint64{}},
 		accounts: map[uint64]past[*record.Account]{}, holds: map[uint64]past[*Hold]{}, mandates: map[grant]past[*int64]{}, opened: map[string]uint64{},
 		decimals: map[string]uint8{}, files: map[string]map[[2]uint64]uint32{}, memory: memory{names: map[string]*namespace{}}, payers: map[string]*payer{},
+		settled: map[string]cycle{}, prepared: map[string]cycle{},
 		approvals: approvals{rules: map[ruled]*rule{}, waited: map[uint64]*rule{}, approvedMandates: map[grant]bool{}},
 	}
 }

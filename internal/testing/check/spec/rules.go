@@ -44,6 +44,8 @@ func (l *Ledger) execute(c Command) Code {
 		return l.spendTexts(c)
 	case OpApprover:
 		return l.setApprover(c)
+	case OpPrepare, OpSettle:
+		return l.cycleOp(c)
 	case OpReject:
 		return l.reject(c)
 	case OpBeginFile:

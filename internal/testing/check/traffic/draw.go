@@ -88,6 +88,8 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		if s := t.refused.any(); s.user != nil {
 			return t.users[s.user.Name], drawRetry(s)
 		}
+	case 10, 11:
+		return anyOf(t.Admin, t.Admin, t.Admin, t.Bob), t.drawCycle()
 	case 6:
 		return t.drawApprover()
 	case 7, 8, 9:
@@ -156,6 +158,21 @@ func (t *Traffic) drawApprover() (*User, spec.Command) {
 	user := anyOf(t.Alice, t.Bob, t.Admin)
 	c.Account = map[*User]uint64{t.Alice: ofAlice + accountsEach - 1, t.Bob: ofBob + accountsEach - 1, t.Admin: issuingEuros}[user]
 	return user, c
+}
+
+// drawCycle prepares a cycle that mostly follows the last settled one, or settles one that was prepared of late.
+// Its legs are the issuer's own payments, and some that take a mandate which it lacks.
+func (t *Traffic) drawCycle() spec.Command {
+	if p := t.prepared.any(); p.user != nil && oneIn(2) {
+		under := &spec.Reference{Text: fmt.Sprintf("cycle %x", rand.Uint64()), Date: time.Now().UnixMilli()}
+		return spec.Command{Op: spec.OpSettle, Account: p.Account, Last: p.Last, Prepared: p.index, Under: under}
+	}
+	since := t.settledUntil + anyOf[uint64](0, 0, 0, 1)
+	c := spec.Command{Op: spec.OpPrepare, Account: since, Last: since + rand.Uint64N(9)}
+	for range rand.IntN(3) {
+		c.Legs = append(c.Legs, spec.Leg{From: anyOf[uint64](issuing, issuing, issuingEuros, ofBob), To: anyAccount(), Amount: rand.Int64N(30)})
+	}
+	return c
 }
 
 // drawVerdict approves a command that has waited, approves one that differs, or rejects it.
@@ -262,8 +279,14 @@ func (t *Traffic) note(s sent, code spec.Code) {
 		}
 		return
 	}
-	if s.Op == spec.OpHold {
+	switch s.Op {
+	case spec.OpHold:
 		t.holds.add(s, 8)
+	case spec.OpPrepare:
+		t.prepared.add(s, 2)
+	case spec.OpSettle:
+		t.settledUntil = s.Last
+	default:
 	}
 	if s.Under != nil {
 		t.referenced.add(s, 40)

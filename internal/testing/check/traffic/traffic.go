@@ -44,7 +44,7 @@ func (t *Traffic) Connect() error {
 	}
 	t.firstEpoch = trust.Eras[len(trust.Eras)-1].Epoch
 	t.clerk.paid = nil // A successor may lack its last lines.
-	t.holds, t.referenced, t.longAgo, t.refused, t.waiting, t.users = nil, nil, nil, nil, nil, map[string]*User{}
+	t.holds, t.referenced, t.longAgo, t.refused, t.waiting, t.prepared, t.users = nil, nil, nil, nil, nil, nil, map[string]*User{}
 	for _, name := range []string{"admin", "alice", "bob", "mallory"} {
 		client, err := t.Nodes.User(name)
 		if err != nil {
@@ -91,11 +91,12 @@ type Traffic struct {
 	widened bool // the second asset and the low bounds are there
 	clerk   clerk
 
-	mu                                           sync.Mutex
-	ids                                          []string
-	holds, referenced, longAgo, refused, waiting recent[sent]
-	sampled                                      recent[sent] // of all the references that were booked, also before a successor
-	receipts                                     recent[*record.Call]
+	mu                                                     sync.Mutex
+	ids                                                    []string
+	holds, referenced, longAgo, refused, waiting, prepared recent[sent]
+	settledUntil                                           uint64
+	sampled                                                recent[sent] // of all the references that were booked, also before a successor
+	receipts                                               recent[*record.Call]
 }
 
 const (

@@ -55,6 +55,8 @@ final class Commands {
   static final int APPROVER = 28;
   static final int APPROVE = 29;
   static final int REJECT = 30;
+  static final int PREPARE = 31;
+  static final int SETTLE = 32;
   private static final int ENCODING = 2;
   private static final int MAX_OPEN = 100_000;
   private static final int MAX_LEGS = 10_000;
@@ -121,6 +123,8 @@ final class Commands {
       case DEFINE -> out.u8(DEFINE).text(Checks.asset(c.getDefine().getAsset())).u8(decimals(need(c.getDefine(), "decimals")));
       case APPROVER -> approver(out.u8(APPROVER).u64(need(c.getApprover(), "account")), c.getApprover());
       case REJECT -> out.u8(REJECT).u64(need(c.getReject(), "entry"));
+      case PREPARE -> bareLegs(cycle(out.u8(PREPARE), c.getPrepare(), c.getPrepare().getAsset()), c.getPrepare().getTransfersList());
+      case SETTLE -> cycle(out.u8(SETTLE), c.getSettle(), c.getSettle().getAsset()).u64(need(c.getSettle(), "prepared"));
       case OPAQUE -> out.u8(NOTE).text(Checks.unicode("the text", c.getOpaque()));
       case BEGIN_RUN -> beginRun(out, c.getBeginRun());
       case CLOSE_BATCH -> out.u8(CLOSE_BATCH).text(Checks.reference("the batch", c.getCloseBatch().getBatch()));
@@ -190,6 +194,19 @@ final class Commands {
       return out.text("").u64(0).u64(0);
     }
     return out.text(Checks.name("the approver", m.getName())).u64(amount(m, "threshold", 0)).u64(timeout(m.getTimeout()));
+  }
+
+  private static Encoder cycle(Encoder out, Message m, String asset) {
+    check(Long.compareUnsigned(need(m, "since"), need(m, "until")) < 0, "the cycle is empty");
+    return out.text(Checks.asset(asset)).u64(need(m, "since")).u64(need(m, "until"));
+  }
+
+  private static Encoder bareLegs(Encoder out, List<TransferCommand> legs) {
+    check(legs.size() <= MAX_LEGS && legs.stream().allMatch(leg -> leg.getPayee().isEmpty() && leg.getAsset().isEmpty()),
+        "a cycle has up to 10,000 bare legs");
+    out.u32(legs.size());
+    legs.forEach(leg -> amounts(out, leg, "amount"));
+    return out;
   }
 
   private static Encoder range(Encoder out, RangeCommand m) {

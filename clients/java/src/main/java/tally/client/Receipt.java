@@ -12,7 +12,7 @@ public final class Receipt {
   private static final List<String> CODES = List.of("ok", "malformed", "invalid", "denied", "no_account", "exists", "overdraft", "overflow",
       "full", "duplicate", "reference_reused", "too_old", "wrong_asset", "wrong_payee", "frozen", "closed", "reserved", "no_hold", "over_limit",
       "no_payment", "not_empty", "out_of_turn", "overlap", "batch_changed", "displaced", "no_batch", "unknown_owner",
-      "waiting", "needs_approval", "not_waiting");
+      "waiting", "needs_approval", "not_waiting", "wrong_cycle");
 
   private final SavedEntry entry;
   private final ByteString result;
