@@ -44,7 +44,7 @@ func (s *instance) applyBlock(b verify.Block, early store.Early) (_ [][]byte, er
 			if err := s.applied(index, &e); err != nil {
 				return nil, err
 			}
-			if index++; index%earlyEvery == 0 && early != nil && end-index >= leastAfter {
+			if index++; index%earlyEvery == 0 && end-index >= leastAfter {
 				early(outcomes.Take)
 				outcomes = s.moreOutcomes()
 			}

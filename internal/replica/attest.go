@@ -37,6 +37,7 @@ type attestations struct {
 	state *atomic.Pointer[instance]
 
 	rowsRead chan struct{} // nudged by each read of rows
+	offered  chan struct{} // nudged by each offer that is ahead of the log
 	matching sync.Mutex    // held while results are hashed, which no reader must wait for
 
 	mu      sync.Mutex
@@ -70,23 +71,26 @@ func (a *attestations) take(from int, o *offer) {
 	}
 	s.ahead = append(s.ahead, o)
 	a.mu.Unlock()
-	a.matchOffers()
+	if a.matchOffers() {
+		wait.Nudge(a.offered)
+	}
 }
 
-// keepMatching compares the offers that each new view reaches, beside the applying goroutine.
+// keepMatching compares the offers that each new view reaches, beside the applying goroutine. It sleeps while none is ahead.
 func (a *attestations) keepMatching(ctx context.Context) {
-	for {
-		next := a.view.Load().Next
-		a.matchOffers()
-		select {
-		case <-next:
-		case <-ctx.Done():
-			return
+	for wait.For(ctx, a.offered) {
+		for ctx.Err() == nil {
+			next := a.view.Load().Next
+			if !a.matchOffers() {
+				break
+			}
+			wait.For(ctx, next)
 		}
 	}
 }
 
-func (a *attestations) matchOffers() {
+// matchOffers reports whether any is left.
+func (a *attestations) matchOffers() (left bool) {
 	a.matching.Lock()
 	defer a.matching.Unlock()
 	s, v := a.state.Load(), a.view.Load()
@@ -94,6 +98,7 @@ func (a *attestations) matchOffers() {
 		source := &a.sources[i]
 		a.mu.Lock()
 		best := source.takeReached(s, v.Size)
+		left = left || len(source.ahead) > 0
 		a.mu.Unlock()
 		if best == nil || !s.matches(best) {
 			continue
@@ -104,6 +109,7 @@ func (a *attestations) matchOffers() {
 		a.next = make(chan struct{})
 		a.mu.Unlock()
 	}
+	return left || s == nil
 }
 
 // takeReached removes the offers up to a size, and returns the newest, unless the state has matched a later one.

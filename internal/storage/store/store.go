@@ -123,7 +123,8 @@ type openFolder struct {
 	idle    idleReaders
 	journal journal
 
-	appending sync.Mutex // held to change the view
+	appending sync.Mutex           // held to change the view
+	unhashed  []func() verify.Hash // guarded by that; each hashes the results of a full tile
 	view      atomic.Pointer[view]
 
 	pruning       sync.RWMutex // taken before checkpointing
