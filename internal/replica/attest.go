@@ -180,7 +180,7 @@ func (a *attestations) attestedResults(size uint64) *attested {
 // It returns the one before if that is of at least size entries, and the newest is being hashed or is not yet worth it.
 func (a *attestations) attestedRows(p *Proved, size uint64) (*attested, state.Rows) {
 	for _, o := range a.matched() {
-		if len(o.Spans) == 0 || o.Size <= p.Size {
+		if _, reaches := verify.SpansBackTo(o.Spans, p.Size); !reaches || o.Size <= p.Size {
 			continue
 		}
 		if last, rows := a.showRows(p, nil); last != nil && (last.Size >= size || o.Size < size) {

@@ -34,8 +34,14 @@ func (r *Replica) progress() progress {
 }
 
 // compareClocks follows a barrier. Its block is of about the moment that it was sent, however late that block has come.
+// Of one that was repeated, any copy may have come back. So the estimate moves no further than it must.
 func (r *Replica) compareClocks(passed barrier, v *View) {
-	r.clockAhead.Store(int64(max(0, passed.sentAt.Sub(time.UnixMilli(v.Time)))))
+	logged, old := time.UnixMilli(v.Time), time.Duration(r.clockAhead.Load())
+	least, most := passed.chosen.Sub(logged), passed.sentAt.Sub(logged)
+	r.clockAhead.Store(int64(max(0, least, min(old, most))))
+	if least > old+longLag && most > least { // The clock is off, and by how much is still open.
+		r.barriers.request()
+	}
 }
 
 // Await gives the context for a read's wait. It ends after most, or as soon as a learner finds that it will not be current by then.

@@ -94,7 +94,7 @@ func TestAReadWaitsOnlyOnALearnerThatWillSoonBeCurrent(t *testing.T) {
 				r.view.Store(&View{Time: time.Now().Add(-lag - c.clockAhead).UnixMilli(), received: time.Now()})
 			}
 			follow()
-			r.compareClocks(barrier{sentAt: began.Add(-c.lag)}, r.View())
+			r.compareClocks(barrier{chosen: began.Add(-c.lag), sentAt: began.Add(-c.lag)}, r.View())
 			ctx, cancel := r.Await(t.Context(), most)
 			defer cancel()
 			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -105,4 +105,44 @@ func TestAReadWaitsOnlyOnALearnerThatWillSoonBeCurrent(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyALearnerThatIsFarBehindAndServesPutsOffItsStateHash(t *testing.T) {
+	for name, c := range map[string]struct {
+		lag, want       time.Duration
+		voter, unproved bool
+	}{
+		"briefly behind":             {lag: 2 * time.Second, want: time.Second / 2},
+		"far behind":                 {lag: 6 * time.Second, want: 3 * time.Second},
+		"an hour behind":             {lag: time.Hour, want: 8 * time.Second},
+		"a voter":                    {lag: time.Hour, voter: true, want: time.Second / 2},
+		"with no hash compared, yet": {lag: time.Hour, unproved: true, want: time.Second / 2},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &instance{r: &Replica{cfg: Config{CheckpointEvery: time.Second, Voter: c.voter}}, continuity: continuity{known: make(chan struct{})}}
+			s.r.view.Store(&View{Time: time.Now().Add(-c.lag).UnixMilli(), received: time.Now()})
+			if !c.unproved {
+				close(s.continuity.known)
+			}
+			if got := s.hashPause(); got != c.want {
+				t.Errorf("%s: it pauses for %v", name, got)
+			}
+		})
+	}
+}
+
+func TestARepeatedNonceDoesNotMakeLagPassForAWrongClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lag = 15 * time.Second
+		r, chosen := &Replica{barriers: newBarriers(true)}, time.Now().Add(-lag)
+		r.view.Store(&View{Time: chosen.UnixMilli(), received: time.Now()})
+		r.compareClocks(barrier{chosen: chosen, sentAt: chosen.Add(longestCatchUp)}, r.View())
+		if got := r.progress().lag; got != lag || r.barriers.pending() {
+			t.Errorf("it takes its lag for %v, or asks again", got)
+		}
+		r.compareClocks(barrier{chosen: chosen.Add(lag / 2), sentAt: chosen.Add(lag)}, r.View())
+		if got := r.progress().lag; got != lag/2 || !r.barriers.pending() {
+			t.Errorf("with its clock ahead, it takes its lag for %v, or does not ask again", got)
+		}
+	})
 }
