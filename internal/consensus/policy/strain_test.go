@@ -12,12 +12,26 @@ func TestCutsFollowWhatWritesLoseAndNotWhatTheyTake(t *testing.T) {
 	} {
 		var s Strain
 		timing := DefaultTiming()
-		s.Note(timing, c.best)
-		for range 1000 {
-			s.Note(timing, c.usual)
+		for range 4 {
+			s.Note(timing, c.best)
+			for range span {
+				s.Note(timing, c.usual)
+			}
 		}
 		if got := s.Cut(timing); (got - c.want).Abs() > 10*us {
 			t.Errorf("%+v: got %v", c, got)
 		}
+	}
+}
+
+func TestADiskThatHasBecomeSlowerIsOnlySlow(t *testing.T) {
+	var s Strain
+	timing := DefaultTiming()
+	s.Note(timing, time.Millisecond)
+	for range 3 * span {
+		s.Note(timing, 5*time.Millisecond)
+	}
+	if got := s.Cut(timing); got != timing.Cut {
+		t.Errorf("it cuts every %v", got)
 	}
 }
