@@ -21,9 +21,9 @@ A batch and a proposal need only be *unique*, which takes no disk.
 | `tickets-of-any-life`: a lane outlives its notary's process | 38 | the leader goes back, and its notary is emptied |
 | `notary-keeps-the-vote`, beside the sync | 6.0 | two voters lose power: the votes return without their batches |
 | `one-syncs-beside-its-notary`: the notary syncs a pending digest beside the voter's sync, and then takes a confirmation into memory | 20 | that follower and its notary lose power, and the leader goes back. Letting two or three do so only adds ways |
-| `sync-beside-the-ticket`: followers sync the proposal at once, and call their notaries only once they hear of its grant | 0.4 | never, in histories of up to three faults |
+| `sync-beside-the-ticket`: followers sync the proposal at once, and call their notaries only once they hear of its grant | 3.7 | never, in histories of up to five faults. The whole search was too long for its two cores |
 
-The first eight rows' counts are from a model's prototype of this program, which gives the same for `tickets`.
+The first eight rows are from a model's prototype of this program. The program gives the same count and verdict for `tickets`, and agrees on which of the others fail within three faults.
 
 **So a vote's sync cannot run beside its notary's.** A disk that is one write behind has either lost power before it spoke, or been restored after. Only something that is durable elsewhere, and was written after the sync, tells those apart.
 What does run side by side: the call and the sync of `head`, the call and the next sync, the calls with each other, and the leader's batch and its ticket.
@@ -45,6 +45,30 @@ A notary that is away still grants tickets, since no vote leaves for one.
 
 **A successor** that salvages batches whose votes are lost passes over a branch that the log has left. Where two continue the log it takes the first, and counts the other as possibly signed.
 
+## What each gains
+The simulator's p99 in a / c / b while a is out, with jitter. Each column adds to the one before. In the last a ticket takes no time, which is as if everything left at once.
+
+| sync, trip to the notary, its sync | rules 5 | tickets | calls overlap | named batches | the bound |
+|---|---|---|---|---|---|
+| 1, 0.5, 1 | 22.1 / 36.6 / 43.3 | 17.9 / 29.2 / 35.2 | 16.8 / 28.1 / 34.1 | 16.8 / 27.5 / 33.5 | 16.3 / 27.1 / 33.1 |
+| 2, 1.5, 1.5 | 30.3 / 50.5 / 57.0 | 24.2 / 36.5 / 42.4 | 21.7 / 34.0 / 39.9 | 21.7 / 32.5 / 38.4 | 20.2 / 30.9 / 37.1 |
+
+So one trip to the leader's notary is all that is left.
+
+On separate VMs, whose hosts withheld 20 to 45% from some voter, `steady`'s p50 was 75, 104 and 76 before, and in turn 61, 49 and 64 with tickets and overlapping calls. The notary's stage fell from 7-20 to 2-10.
+
+Real processes, p50 / p99, at 40,000 commands/s with 12 clients, one learner, no reads, and data in memory. They had twelve cores of a shared VM, which they kept 80% busy, and each run took 9 s.
+**These are only indications.** The VM's speed changed from minute to minute, and other changes lie between the first two columns and the third.
+
+| | before | tickets, and calls overlap | named batches too |
+|---|---|---|---|
+| `steady`, in turn | 21.2 / 37.4, 24.1 / 43.3 | 21.8 / 39.1, 24.9 / 44.9 | 19.7 / 34.8, 24.4 / 42.4; and 37 / 85 with 12% of the time withheld |
+| `slow-syncs` | 36.8 / 58.5 | 23.6 / 39.3; and 36 / 66 with 7% withheld | 23.4 / 38.6, 27.1 / 45.6, 29.8 / 53.9, 31.6 / 54.9 |
+| the three notaries' cores in `steady` | 0.6 | 0.75 | 0.45 |
+
+With syncs in memory those runs show no gain from tickets, since a sync then costs less than waking the notary. In the best run a's commands took 4.3 over their floor within the voter, where 2.1 was the aim.
+A ticket took 0.3 at p50 and a call 0.35, and each took 3.4 at p99: that is threads waiting for a processor, and no longer the protocol.
+
 ## What failed
 - **Two or three syncs at once,** so that none waits behind the one in hand. A small program wrote to a prepared file on this VM's ext4 every 0.1 ms, and timed each write until its sync, three times each in turn:
 
@@ -58,9 +82,20 @@ A notary that is away still grants tickets, since no vote leaves for one.
   A disk with deep queues might. It would take new layouts for `head` and the notary's record, whose safety rests on one free page, and a descriptor for each sync, since Linux reports a failed write to only one caller of each.
 - **No cut sooner than one sync after the last,** so that votes do not meet at the disk, and **no wait for the leader's next batch.** Neither moved the simulator's p99 by 0.1.
 - **Tickets first took 5 beside a notary's sync of 10,** in the prototype. The thread that polled the network sat in the sync, and Go let no other take over. Each call's sync now has a goroutine of its own, and starting that wakes a thread.
+- **The first `slow-syncs` runs with names cut every 2 to 3 ms.** A voter's best write, from before the disk was slowed, made all later ones look strained. The best is now forgotten after 256 to 512 writes.
 
 ## The cost
 - One round trip within the leader's region for each receipt. `TestAStarvedVoterCostsNoMoreThanADeadOne` holds its old bound of 37 plus that trip: with a trip of 1 it takes 37.4.
 - A notary's restart costs its voter's lane, so one change of term.
 - The leader's batch and its cut are two packets to each peer, where they were one.
 - Each value and each block's ordering state are 48 bytes longer.
+
+## Evidence
+| check | result |
+|---|---|
+| Tickets and overlapping calls: 1,550 fresh seeds of the two notarised models | No failure |
+| With names: 2,900 of those, 1,600 with far more second lives of followers, and 600 without notaries | No failure, with over 700 second batches journaled under one number |
+| Planted bugs | All new ones are caught. Two were missed at first: one test let the leader return before it demanded receipts, and kept a branch in an outbox; and no seed had a second life meet its first's batch only in a fetched block |
+| The prototype: 25,000 seeds of `notarised-sitting` and 40,000 of `notarised-any` | No fork or stall. One veto was [wrongly called false](bugs/sim-veto.md) |
+
+A quarter of the notarised seeds now begin before rules 6, and their voters learn of the switch one by one.

@@ -61,6 +61,11 @@ func TestALaneEndsWithItsNotarysProcess(t *testing.T) {
 // The log has the first life's batch. The second life's leaves too, under the same number, and must get neither a place nor a receipt.
 func TestASecondLifeOfAFollowerPassesNoBatchForItsFirsts(t *testing.T) {
 	t.Parallel()
+	t.Run("it hears the proposal", func(t *testing.T) { liveTwiceAsAFollower(t, false) })
+	t.Run("it gets only the block", func(t *testing.T) { liveTwiceAsAFollower(t, true) })
+}
+
+func liveTwiceAsAFollower(t *testing.T, byFeed bool) {
 	s := newPacedBench(t, time.Hour, 2*ms, 2*ms, 2*ms, withNotaries(ms), func(w *world) { w.net.encodes = true })
 	s.net.streams = nil
 	m := s.machines[(s.report(a).Leader+1)%3]
@@ -80,6 +85,12 @@ func TestASecondLifeOfAFollowerPassesNoBatchForItsFirsts(t *testing.T) {
 	second, receipts := live(2), s.result.Stats["receipts"]
 	if second.Boot != first.Boot || second.Number != first.Number || second.Name == first.Name {
 		t.Fatalf("the two lives make %s and %s, with the names %x and %x", brief(first), brief(second), first.Name, second.Name)
+	}
+	if leader, healthy := m.leader(), s.net.delay; byFeed {
+		s.net.delay[(m.place+1)%3][m.place], s.net.delay[(m.place+2)%3][m.place] = cut, cut
+		s.pass(10 * ms)
+		m.adopt(last(leader.blocks))
+		s.net.delay = healthy
 	}
 	s.pass(100 * ms)
 	logged := func(b *consensus.Batch) bool {
