@@ -47,3 +47,31 @@ Simulated ms, with a command each millisecond at each voter, notaries, and the l
 | 2.3 | 60, 25 | 106, 74 | 109, 75 |
 
 With slower syncs the leader's last cuts are certified later, by the followers alone, which shortens the gap and no command's wait.
+
+On a quiet machine of 32 cores, `failover.json` ran three times each, in turn, before and after the joint proposal alone.
+
+| ms | before | after |
+|---|---|---|
+| the gap at the kill | 64, 63, 62 | 27, 33, 26 |
+| at the pause | 57, 62, 80 | 27, 32, 40 |
+| while the leader's links were slow | 61, 61, 66 | 68, 69, 59 |
+| p99 of the run | 58, 71, 64 | 54, 60, 71 |
+| p99.9 | 117, 122, 133 | 109, 116, 114 |
+
+## What else a failover cost
+We then cut 26 s of that scenario into slices of 20 ms, at 20,000 commands/s on twelve shared cores. These figures are indications, from one run of each build.
+
+| finding | change | effect |
+|---|---|---|
+| The long gap of the slow leader came 2 s after the takeover. Its notary is slow too, so it gave up its lane every 3 s, and each admission stops the log for a round trip of the quorum. That took the slowest commands to 72 to 148 ms. | A leader puts off admitting a slow or trailing voter for up to 5 s. | Simulated, the others' slowest command meanwhile went from 63 to 31 ms. |
+| The slow links passed for a faltering host, whose clients then stayed away for seconds after they had healed. | A link that stays slow adds nothing to a voter's delay. | Simulated, it leads again within 2.5 s. |
+| A leader that paused for 200 ms every few seconds got the lead back after each takeover. | A seat that fails within 8 s of leading waits 0.5 s longer, and four times that after each relapse. | Simulated, at most 4 takeovers in 10 pauses. |
+| The failed leader's clients noticed after about 60 ms, and missed the new leader's first cut. They also took no detour until a voter named that leader. | The successor tells its idle streams as it hedges, and clients take the detour at once. | That region's median in the first 20 ms went from 90 to 102 ms to 77 to 87. |
+
+With all four, p99.9 went from 126 to 81 ms, and no gap passed 45.
+
+**Why p99.9 had risen from 96 ms in the sixth release to 119 to 135.** One thousandth of that run is 55 ms of its traffic. The stall of the slow leader's admission held more than that over 100 ms, and the release had none that long in the one run that we compared. We did not find why it was longer than the 28 ms that the simulator shows. It has not come back since.
+
+## What is left
+- The run's p99 is no longer set by the takeovers. It comes from the 2 s in which a returning voter starts and catches up on the same processors, and from the 36 ms that the median takes while the central voter is out.
+- Commands that the failed leader had already passed on take 105 to 128 ms. They are saved early, but their resend must go through the new leader's lane to learn that. Answering a resend from the id window would spare them about 40.

@@ -36,5 +36,5 @@ It seats any spare if the outgoing voter does not vote. A trial, in which the sp
 ## Not solved
 - **Results are confirmed no sooner than the second voter applies.** In that run they were 10 s old while a was away. Voter c's CPU rose to three times its peers' and its latency with it, and 15,653 commands were refused around a's return. We did not find out on what it spent that.
 - **A voter that has missed messages still needs the feed,** and so must first apply all that waits. Its peers withhold their lanes once it is half a second behind them in voting.
-- **A restored voter still copies the log before it votes.** Its 650,000 entries are 680 MB, which take 7 s at 100 MB/s however they are applied. To vote sooner it would have to sign on top of a gap, with just the ids from it.
+- **A restored voter still copies the log before it votes.** On separate machines one fetched two million entries in 21 s, at the 100 MB/s of its link, and spent half of that waiting for its sources. It voted 50 ms after it was level. To vote sooner it would have to sign on top of a gap, with just the ids from it.
   That seems safe, since it is no worse than not voting. But a start, the notary's reach, the vetoes and a successor all take a journal to continue its log, and each would need a new argument.

@@ -134,3 +134,26 @@ func TestAMarkThatWentBackInAShortSilenceStartsNoSecondHistory(t *testing.T) {
 		t.Errorf("%s is broken %s", s.result.Promise, s.result.Detail)
 	}
 }
+
+// The first two voters cannot tell this from a plain reboot of the second while the third is down.
+func TestARestoredDiskAndANotarysSnapshotForkNothingWhileTheThirdVoterIsDown(t *testing.T) {
+	t.Parallel()
+	s := newNotarised(t)
+	restored := s.machines[b]
+	s.link(a, b, cut)
+	s.link(a, c, cut)
+	s.pass(100 * ms)
+	s.runUntil(s.now+time.Second, func() bool { return !restored.syncing && restored.call == nil })
+	copied, memory := restored.disk.copy(), maps.Clone(restored.notary.Records)
+	s.wantReceipts(time.Second, restored)
+	s.machines[c].halt()
+	restored.halt()
+	s.pass(100 * ms)
+	restored.reboot()
+	restored.disk, restored.notary.Records = copied, memory
+	switchOn(restored)
+	s.link(a, b, 12*ms)
+	if s.wantStandstill(10 * time.Second); !restored.ownSeat().Assured {
+		t.Error("it is not assured, so this is not like a plain reboot")
+	}
+}
