@@ -68,7 +68,7 @@ We then cut 26 s of that scenario into slices of 20 ms, at 20,000 commands/s on 
 | A leader that paused for 200 ms every few seconds got the lead back after each takeover. | A seat that fails within 8 s of leading waits 0.5 s longer, and four times that after each relapse. | Simulated, at most 4 takeovers in 10 pauses. |
 | The failed leader's clients noticed after about 60 ms, and missed the new leader's first cut. They also took no detour until a voter named that leader. | The successor tells its idle streams as it hedges, and clients take the detour at once. | That region's median in the first 20 ms went from 90 to 102 ms to 77 to 87. |
 
-With all four, p99.9 went from 126 to 81 ms, and no gap passed 45.
+With all four, p99.9 went from 126 to 81 ms, and no gap passed 45. The lead had not yet returned at the third fault of that run, which so hit b.
 
 **Why p99.9 had risen from 96 ms in the sixth release to 119 to 135.** One thousandth of that run is 55 ms of its traffic. The stall of the slow leader's admission held more than that over 100 ms, and the release had none that long in the one run that we compared. We did not find why it was longer than the 28 ms that the simulator shows. It has not come back since.
 
