@@ -179,7 +179,8 @@ func (c *Client) askOthers(u *unconfirmed) {
 	case <-ctx.Done():
 		return
 	}
-	for {
+	// While the second voter's applying lags, every result is overdue, and quick rounds would take the first voter's processors.
+	for pause := firstGuess; ; pause = min(2*pause, pingInterval) {
 		result, err := c.agreedResult(ctx, u)
 		if err == nil || errors.Is(err, ErrConflict) || errors.Is(err, ErrPruned) || errors.Is(err, ErrDenied) {
 			if all.remove(u) {
@@ -187,7 +188,7 @@ func (c *Client) askOthers(u *unconfirmed) {
 			}
 			return
 		}
-		if !wait.Sleep(ctx, maxPause) {
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
@@ -202,7 +203,7 @@ func (c *Client) agreedResult(ctx context.Context, u *unconfirmed) ([]byte, erro
 	others := slices.DeleteFunc(c.voters(), func(t target) bool { return u.from == "" || t.identity == u.from })
 	return wait.Hedge(ctx, len(others)+1, firstGuess, func(err error) bool { return err == nil }, func(ctx context.Context, i int) ([]byte, error) {
 		if i == len(others) {
-			found, err := c.AwaitResult(ctx, index)
+			found, err := c.ProveResult(ctx, index)
 			return found.Result, err
 		}
 		response, err := c.node(others[i]).log.GetEntry(ctx, &tallyv1.GetEntryRequest{Freshness: u.receipt.Fresh().message(), Index: index})
