@@ -236,6 +236,7 @@ func TestAuditQueriesWorkOverPlainJSON(t *testing.T) {
 			{"LogService/Tail", fmt.Sprintf(`{"from": %d, "until": %d, "postings": true}`, last, last+1), `"postings":[` +
 				`{"account":"0","amount":"-4","asset":"EUR","counterparty":"1","balance":"-4","held":"0"},` +
 				`{"account":"1","amount":"4","asset":"EUR","counterparty":"0","balance":"4","held":"0"}],"reference":"hotel"`},
+			{"LogService/Tail", `{"until": 1, "postings": true}`, `"deeds":[{"index":"0","asker":"","summary":"`},
 			{"LogService/Tail", `{"postings": true, "packed": true}`, "invalid_argument"},
 			{"LedgerService/GetHistory", `{"account": 1, "limit": 1}`, `"counterparty":"0"`},
 			{"LedgerService/ListAccounts", `{"limit": 1, "start": 1}`, fmt.Sprintf(`"balance":"4","last":"%d","asset":"EUR"}],"next":"2"`, last)},

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/deeds"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/proofpb"
@@ -151,6 +153,7 @@ func (r reading) fillBatch(ctx context.Context, request *tallyv1.TailRequest, re
 		if err := r.addPostings(ctx, response.GetEntries(), records); err != nil {
 			return 0, failure(err)
 		}
+		response.Deeds = deedsOf(first, records)
 	}
 	end = first + uint64(len(records))
 	anchor, anchorErr := r.store.Anchor(first)
@@ -189,4 +192,13 @@ func (r reading) readBatch(from, to uint64, request *tallyv1.TailRequest, wanted
 		err = nil
 	}
 	return records, err
+}
+
+func deedsOf(first uint64, records []store.Record) (all []*tallyv1.Deed) {
+	for i, record := range records {
+		if deed := deeds.Of(record.Entry, verify.ResultOf(record.Result)); deed.Summary != "" {
+			all = append(all, &tallyv1.Deed{Index: first + uint64(i), Asker: deed.Asker, Summary: strings.ToValidUTF8(deed.Summary, "\ufffd")})
+		}
+	}
+	return all
 }

@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"tally/client"
+	"tally/internal/api/deeds"
 	"tally/internal/api/ledgerfields"
 	"tally/internal/api/readin"
 	"tally/ledger"
@@ -23,6 +24,8 @@ type entryView struct {
 	Kind      string    `json:"kind"`
 	Submitter string    `json:"submitter"`
 	Command   []byte    `json:"command"`
+	// Asker is the credential at whose request a voter logged the entry.
+	Asker string `json:"asker,omitempty"`
 	// Summary is the command in words.
 	Summary string `json:"summary"`
 	// Ledger is a ledger command's fields, as a line of a bulk file has them.
@@ -64,7 +67,12 @@ func viewEntry(genesis verify.Genesis, index uint64, e verify.Entry, result []by
 		v.Summary = v.Kind
 	}
 	if e.Kind == verify.KindFacts {
-		v.Command, v.Summary = describeFacts(e.Command)
+		v.Command = shownFacts(e.Command)
+	}
+	if deed := deeds.Of(e, result); deed.Summary != "" {
+		if v.Asker, v.Summary = deed.Asker, deed.Summary; v.Asker != "" {
+			v.Summary += "; asked for by " + v.Asker
+		}
 	}
 	if e.Kind == verify.KindCommand && genesis.Machine == ledger.Name {
 		if r, err := ledger.ResultOf(e.Command, result); err == nil {

@@ -51,7 +51,7 @@ func (a *app) exportCommand() *cobra.Command {
 	var f readFlags
 	var config postgres.Config
 	var until endFlag
-	var noMemos bool
+	var noMemos, check bool
 	command := &cobra.Command{
 		Use:   "postgres URL",
 		Short: "Keep accounts, entries and postings in PostgreSQL",
@@ -82,6 +82,9 @@ Keep the password in PGPASSWORD or ~/.pgpass, where other users cannot see it.`,
 					return err
 				}
 				config.Reader, config.Memos = r, !noMemos
+				if check {
+					return a.checkPostgres(command.Context(), config)
+				}
 				return a.exportPostgres(command.Context(), config)
 			})
 		},
@@ -94,7 +97,26 @@ Keep the password in PGPASSWORD or ~/.pgpass, where other users cannot see it.`,
 	// With memos of 1 KB this saves 1 KB a command, on the line and on the disk (journal/audit-queries.md).
 	// It is off because those memos are never added later. Turn it on where no query needs them.
 	flags.BoolVar(&noMemos, "no-memos", false, "leave out the memos")
+	flags.BoolVar(&check, "check", false, "store nothing, and compare the tables with the log; it needs temporary room for a second copy")
+	command.MarkFlagsMutuallyExclusive("check", "until")
 	return parent("export", "Copy the ledger into a database", command)
+}
+
+func (a *app) checkPostgres(ctx context.Context, config postgres.Config) error {
+	bar := a.progress("comparing entries", -1, false)
+	config.Progress = func(next, _ uint64) { _ = bar.Set64(int64(next)) }
+	next, err := postgres.Check(ctx, config)
+	switch _ = bar.Finish(); {
+	case errors.Is(err, postgres.ErrDiffers):
+		return withExit(exitUnhealthy, err)
+	case err != nil && postgres.Passing(err) && !errors.Is(err, client.ErrUnverified):
+		return withExit(exitUnavailable, err)
+	case err != nil:
+		return err
+	}
+	return a.print(map[string]any{"schema": config.Schema, "next": next}, func(w io.Writer) {
+		fmt.Fprintf(w, "The schema %s has exactly what the log gives for its first %d entries.\n", plain(config.Schema), next)
+	})
 }
 
 func (a *app) exportPostgres(ctx context.Context, config postgres.Config) error {

@@ -102,30 +102,35 @@ func (db *database) create(ctx context.Context, tx pgx.Tx) error {
 func (db *database) source() string { return db.Reader.Trust().History().Cluster().String() }
 
 func (db *database) resume(ctx context.Context, tx pgx.Tx) error {
+	timed, err := db.readPosition(ctx, tx, " FOR UPDATE")
+	if err == nil && !timed {
+		db.early, err = loadEarlyBalances(ctx, tx)
+	}
+	return err
+}
+
+// readPosition refuses tables of another log or scope. timed says that they have passed the switch.
+func (db *database) readPosition(ctx context.Context, tx pgx.Tx, locking string) (timed bool, _ error) {
 	var version int
 	var cluster, owner string
-	var timed bool
-	err := tx.QueryRow(ctx, `SELECT version, cluster, owner, next_entry, log_time IS NOT NULL FROM export_position FOR UPDATE`).Scan(&version, &cluster, &owner, &db.next, &timed)
+	err := tx.QueryRow(ctx, `SELECT version, cluster, owner, next_entry, log_time IS NOT NULL FROM export_position`+locking).Scan(&version, &cluster, &owner, &db.next, &timed)
 	if err == nil {
 		err = db.cluster.UnmarshalText([]byte(cluster))
 	}
 	const elsewhere = "; give another database or --schema"
 	switch shared, related := db.Reader.Trust().History().SharedWith(db.cluster); {
 	case err != nil:
-		return fmt.Errorf("read export_position: %w", err)
+		return false, fmt.Errorf("read export_position: %w", err)
 	case version != schemaVersion:
-		return fmt.Errorf("its tables have version %d, and this build writes version %d", version, schemaVersion)
+		return false, fmt.Errorf("its tables have version %d, and this build writes version %d", version, schemaVersion)
 	case !related:
-		return fmt.Errorf("it holds the log of another cluster, %v"+elsewhere, cluster)
+		return false, fmt.Errorf("it holds the log of another cluster, %v"+elsewhere, cluster)
 	case db.next > shared:
-		return fmt.Errorf("it holds %d entries of cluster %v, and this successor has inherited only %d"+elsewhere, db.next, cluster, shared)
+		return false, fmt.Errorf("it holds %d entries of cluster %v, and this successor has inherited only %d"+elsewhere, db.next, cluster, shared)
 	case owner != db.Reader.Scope():
-		return fmt.Errorf("it holds %s, and this credential reads %s"+elsewhere, describeScope(owner), describeScope(db.Reader.Scope()))
-	case timed:
-		return nil
+		return false, fmt.Errorf("it holds %s, and this credential reads %s"+elsewhere, describeScope(owner), describeScope(db.Reader.Scope()))
 	}
-	db.early, err = loadEarlyBalances(ctx, tx)
-	return err
+	return timed, nil
 }
 
 func describeScope(owner string) string {

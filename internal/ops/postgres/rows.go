@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"tally/client"
+	"tally/internal/api/deeds"
 	"tally/ledger"
 	"tally/verify"
 )
@@ -27,7 +28,7 @@ type table struct {
 func (s stretch) tables() []table {
 	return []table{
 		{"accounts", []string{"account", "owner", "asset", "issuing", "opened"}, s.accountRows},
-		{"entries", []string{"entry", "time", "id", "submitter", "approves", "requester", "kind", "outcome", "reference", "summary", "memo", "attachment"}, s.entryRows},
+		{"entries", []string{"entry", "time", "id", "submitter", "approves", "requester", "kind", "outcome", "reference", "summary", "memo", "attachment", "debited", "credited", "amount", "name", "expires"}, s.entryRows},
 		{"postings", []string{"entry", "time", "amount", "balance", "held", "leg", "account", "counterparty", "asset"}, s.postingRows},
 		{"approvers", []string{"entry", "account", "approver", "threshold"}, s.approverRows},
 	}
@@ -77,13 +78,42 @@ func (s stretch) entryRows(yield func([]any) bool) {
 			approves, requester = number(approval.Entry), text(approval.Submitter)
 		}
 		kind, outcome, summary := describe(e)
-		if !yield([]any{int64(e.Index), timeOrNull(e.Time), id, text(e.Entry.Submitter), approves, requester, kind, text(outcome), text(ledger.ReferenceOf(e.Command)), text(summary), memo, attachment}) {
+		if deed := deeds.Of(e.Entry, e.Result); deed.Summary != "" {
+			requester, summary = text(deed.Asker), deed.Summary
+		}
+		asked := askedIn(e)
+		if !yield([]any{int64(e.Index), timeOrNull(e.Time), id, text(e.Entry.Submitter), approves, requester, kind, text(outcome), text(ledger.ReferenceOf(e.Command)), text(summary), memo, attachment,
+			asked.debited, asked.credited, asked.amount, asked.name, asked.expires}) {
 			return
 		}
 	}
 }
 
-// describe gives nothing of the voters' own entries but their kind, since one holds the secret of the salts.
+// asked is what a command asks for, whatever came of it. A field that it lacks is nil.
+type asked struct{ debited, credited, amount, name, expires any }
+
+func askedIn(e *client.PostedEntry) (a asked) {
+	plain, _ := ledger.Unwrap(e.Command)
+	switch c := plain.(type) {
+	case ledger.Transfer:
+		return asked{debited: number(c.From), credited: number(c.To), amount: c.Amount}
+	case ledger.Return:
+		return asked{debited: number(c.Payment.To), credited: number(c.Payment.From), amount: c.Amount, name: text(c.Payment.Submitter)}
+	case ledger.Hold:
+		if a = (asked{debited: number(c.From), credited: number(c.To), amount: c.Amount}); len(e.Postings) > 0 {
+			a.expires = timeOrNull(e.Time.Add(c.Timeout))
+		}
+	case ledger.Post:
+		return asked{amount: c.Amount, name: text(cmp.Or(c.Hold.Placer, ledger.SenderOf(e.Entry)))}
+	case ledger.Void:
+		return asked{name: text(cmp.Or(c.Hold.Placer, ledger.SenderOf(e.Entry)))}
+	case ledger.Mandate:
+		return asked{debited: number(c.Account), amount: c.Limit, name: text(c.Name)}
+	}
+	return a
+}
+
+// describe leaves the summary of the voters' own entries to package deeds.
 func describe(e *client.PostedEntry) (kind, outcome, summary string) {
 	if kind = e.Entry.Kind.String(); e.Hidden {
 		return "hidden", "", ""

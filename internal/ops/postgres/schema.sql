@@ -33,7 +33,12 @@ CREATE TABLE entries (
     reference  text,
     summary    text,
     memo       text,
-    attachment bytea
+    attachment bytea,
+    debited    numeric(20),
+    credited   numeric(20),
+    amount     bigint,
+    name       text,
+    expires    timestamptz
 );
 
 CREATE TABLE postings (

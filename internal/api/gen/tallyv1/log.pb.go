@@ -1232,7 +1232,9 @@ type TailResponse struct {
 	ResultsFrontier [][]byte `protobuf:"bytes,10,rep,name=results_frontier,json=resultsFrontier,proto3" json:"results_frontier,omitempty"`
 	ResultsProof    [][]byte `protobuf:"bytes,11,rep,name=results_proof,json=resultsProof,proto3" json:"results_proof,omitempty"`
 	// packed_results holds outcomes, as the request asked. A node of the previous release sends bare results.
-	Outcomes      bool `protobuf:"varint,12,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Outcomes bool `protobuf:"varint,12,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// With postings: what the entries of facts and memberships did. It follows from their commands.
+	Deeds         []*Deed `protobuf:"bytes,13,rep,name=deeds,proto3" json:"deeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1353,75 @@ func (x *TailResponse) GetOutcomes() bool {
 	return false
 }
 
+func (x *TailResponse) GetDeeds() []*Deed {
+	if x != nil {
+		return x.Deeds
+	}
+	return nil
+}
+
+// Deed says who changed one of the cluster's own settings, and what for whom.
+type Deed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The credential that asked a voter for it. It is empty if the voter acted by itself, and for a membership.
+	Asker         string `protobuf:"bytes,2,opt,name=asker,proto3" json:"asker,omitempty"`
+	Summary       string `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Deed) Reset() {
+	*x = Deed{}
+	mi := &file_tally_v1_log_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Deed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Deed) ProtoMessage() {}
+
+func (x *Deed) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_log_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Deed.ProtoReflect.Descriptor instead.
+func (*Deed) Descriptor() ([]byte, []int) {
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Deed) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Deed) GetAsker() string {
+	if x != nil {
+		return x.Asker
+	}
+	return ""
+}
+
+func (x *Deed) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
 type QueryRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Freshness *Freshness             `protobuf:"bytes,1,opt,name=freshness,proto3" json:"freshness,omitempty"`
@@ -1364,7 +1435,7 @@ type QueryRequest struct {
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1447,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[20]
+	mi := &file_tally_v1_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1460,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{20}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *QueryRequest) GetFreshness() *Freshness {
@@ -1426,7 +1497,7 @@ type QueryResponse struct {
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1509,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_log_proto_msgTypes[21]
+	mi := &file_tally_v1_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1522,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_log_proto_rawDescGZIP(), []int{21}
+	return file_tally_v1_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *QueryResponse) GetVerified() *Verified {
@@ -1573,7 +1644,7 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\boutcomes\x18\x05 \x01(\bR\boutcomes\x12\x1a\n" +
 	"\bunproved\x18\x06 \x01(\bR\bunproved\x12\x1a\n" +
 	"\bpostings\x18\a \x01(\bR\bpostingsB\b\n" +
-	"\x06_until\"\xb9\x03\n" +
+	"\x06_until\"\xdf\x03\n" +
 	"\fTailResponse\x12.\n" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\tR\vcertificate\x12\x14\n" +
@@ -1587,7 +1658,12 @@ const file_tally_v1_log_proto_rawDesc = "" +
 	"\x10results_frontier\x18\n" +
 	" \x03(\fR\x0fresultsFrontier\x12#\n" +
 	"\rresults_proof\x18\v \x03(\fR\fresultsProof\x12\x1a\n" +
-	"\boutcomes\x18\f \x01(\bR\boutcomes\"u\n" +
+	"\boutcomes\x18\f \x01(\bR\boutcomes\x12$\n" +
+	"\x05deeds\x18\r \x03(\v2\x0e.tally.v1.DeedR\x05deeds\"L\n" +
+	"\x04Deed\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05asker\x18\x02 \x01(\tR\x05asker\x12\x18\n" +
+	"\asummary\x18\x03 \x01(\tR\asummary\"u\n" +
 	"\fQueryRequest\x121\n" +
 	"\tfreshness\x18\x01 \x01(\v2\x13.tally.v1.FreshnessR\tfreshness\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12\x1c\n" +
@@ -1626,7 +1702,7 @@ func file_tally_v1_log_proto_rawDescGZIP() []byte {
 	return file_tally_v1_log_proto_rawDescData
 }
 
-var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tally_v1_log_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tally_v1_log_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: tally.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: tally.v1.SubmitResponse
@@ -1648,73 +1724,75 @@ var file_tally_v1_log_proto_goTypes = []any{
 	(*ProveResultResponse)(nil),      // 17: tally.v1.ProveResultResponse
 	(*TailRequest)(nil),              // 18: tally.v1.TailRequest
 	(*TailResponse)(nil),             // 19: tally.v1.TailResponse
-	(*QueryRequest)(nil),             // 20: tally.v1.QueryRequest
-	(*QueryResponse)(nil),            // 21: tally.v1.QueryResponse
-	(*Command)(nil),                  // 22: tally.v1.Command
-	(*Entry)(nil),                    // 23: tally.v1.Entry
-	(*Freshness)(nil),                // 24: tally.v1.Freshness
-	(*Verified)(nil),                 // 25: tally.v1.Verified
-	(*StateProof)(nil),               // 26: tally.v1.StateProof
-	(*SubmitStreamRequest)(nil),      // 27: tally.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil),     // 28: tally.v1.SubmitStreamResponse
+	(*Deed)(nil),                     // 20: tally.v1.Deed
+	(*QueryRequest)(nil),             // 21: tally.v1.QueryRequest
+	(*QueryResponse)(nil),            // 22: tally.v1.QueryResponse
+	(*Command)(nil),                  // 23: tally.v1.Command
+	(*Entry)(nil),                    // 24: tally.v1.Entry
+	(*Freshness)(nil),                // 25: tally.v1.Freshness
+	(*Verified)(nil),                 // 26: tally.v1.Verified
+	(*StateProof)(nil),               // 27: tally.v1.StateProof
+	(*SubmitStreamRequest)(nil),      // 28: tally.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil),     // 29: tally.v1.SubmitStreamResponse
 }
 var file_tally_v1_log_proto_depIdxs = []int32{
-	22, // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
-	23, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
-	24, // 2: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 3: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
-	25, // 4: tally.v1.BarrierResponse.verified:type_name -> tally.v1.Verified
-	23, // 5: tally.v1.BarrierResponse.entry:type_name -> tally.v1.Entry
-	25, // 6: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
-	24, // 7: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 8: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
-	23, // 9: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
-	24, // 10: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 11: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
-	23, // 12: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
-	26, // 13: tally.v1.LookupResponse.state:type_name -> tally.v1.StateProof
-	24, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
-	24, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
-	24, // 18: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 19: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
-	23, // 20: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
-	26, // 21: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
-	25, // 22: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
-	23, // 23: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
-	26, // 24: tally.v1.TailResponse.state:type_name -> tally.v1.StateProof
-	24, // 25: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
-	25, // 26: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
-	0,  // 27: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
-	27, // 28: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
-	2,  // 29: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
-	4,  // 30: tally.v1.LogService.Barrier:input_type -> tally.v1.BarrierRequest
-	6,  // 31: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
-	8,  // 32: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
-	10, // 33: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
-	12, // 34: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
-	14, // 35: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
-	16, // 36: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
-	18, // 37: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
-	20, // 38: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
-	1,  // 39: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
-	28, // 40: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
-	3,  // 41: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
-	5,  // 42: tally.v1.LogService.Barrier:output_type -> tally.v1.BarrierResponse
-	7,  // 43: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
-	9,  // 44: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
-	11, // 45: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
-	13, // 46: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
-	15, // 47: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
-	17, // 48: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
-	19, // 49: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
-	21, // 50: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
-	39, // [39:51] is the sub-list for method output_type
-	27, // [27:39] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 0: tally.v1.SubmitRequest.command:type_name -> tally.v1.Command
+	24, // 1: tally.v1.SubmitResponse.entry:type_name -> tally.v1.Entry
+	25, // 2: tally.v1.GetCertificateRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 3: tally.v1.GetCertificateResponse.verified:type_name -> tally.v1.Verified
+	26, // 4: tally.v1.BarrierResponse.verified:type_name -> tally.v1.Verified
+	24, // 5: tally.v1.BarrierResponse.entry:type_name -> tally.v1.Entry
+	26, // 6: tally.v1.GetHandoversResponse.verified:type_name -> tally.v1.Verified
+	25, // 7: tally.v1.GetEntryRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 8: tally.v1.GetEntryResponse.verified:type_name -> tally.v1.Verified
+	24, // 9: tally.v1.GetEntryResponse.entry:type_name -> tally.v1.Entry
+	25, // 10: tally.v1.LookupRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 11: tally.v1.LookupResponse.verified:type_name -> tally.v1.Verified
+	24, // 12: tally.v1.LookupResponse.entry:type_name -> tally.v1.Entry
+	27, // 13: tally.v1.LookupResponse.state:type_name -> tally.v1.StateProof
+	25, // 14: tally.v1.ProveInclusionRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 15: tally.v1.ProveInclusionResponse.verified:type_name -> tally.v1.Verified
+	25, // 16: tally.v1.ProveConsistencyRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 17: tally.v1.ProveConsistencyResponse.verified:type_name -> tally.v1.Verified
+	25, // 18: tally.v1.ProveResultRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 19: tally.v1.ProveResultResponse.verified:type_name -> tally.v1.Verified
+	24, // 20: tally.v1.ProveResultResponse.entry:type_name -> tally.v1.Entry
+	27, // 21: tally.v1.ProveResultResponse.state:type_name -> tally.v1.StateProof
+	26, // 22: tally.v1.TailResponse.verified:type_name -> tally.v1.Verified
+	24, // 23: tally.v1.TailResponse.entries:type_name -> tally.v1.Entry
+	27, // 24: tally.v1.TailResponse.state:type_name -> tally.v1.StateProof
+	20, // 25: tally.v1.TailResponse.deeds:type_name -> tally.v1.Deed
+	25, // 26: tally.v1.QueryRequest.freshness:type_name -> tally.v1.Freshness
+	26, // 27: tally.v1.QueryResponse.verified:type_name -> tally.v1.Verified
+	0,  // 28: tally.v1.LogService.Submit:input_type -> tally.v1.SubmitRequest
+	28, // 29: tally.v1.LogService.SubmitStream:input_type -> tally.v1.SubmitStreamRequest
+	2,  // 30: tally.v1.LogService.GetCertificate:input_type -> tally.v1.GetCertificateRequest
+	4,  // 31: tally.v1.LogService.Barrier:input_type -> tally.v1.BarrierRequest
+	6,  // 32: tally.v1.LogService.GetHandovers:input_type -> tally.v1.GetHandoversRequest
+	8,  // 33: tally.v1.LogService.GetEntry:input_type -> tally.v1.GetEntryRequest
+	10, // 34: tally.v1.LogService.Lookup:input_type -> tally.v1.LookupRequest
+	12, // 35: tally.v1.LogService.ProveInclusion:input_type -> tally.v1.ProveInclusionRequest
+	14, // 36: tally.v1.LogService.ProveConsistency:input_type -> tally.v1.ProveConsistencyRequest
+	16, // 37: tally.v1.LogService.ProveResult:input_type -> tally.v1.ProveResultRequest
+	18, // 38: tally.v1.LogService.Tail:input_type -> tally.v1.TailRequest
+	21, // 39: tally.v1.LogService.Query:input_type -> tally.v1.QueryRequest
+	1,  // 40: tally.v1.LogService.Submit:output_type -> tally.v1.SubmitResponse
+	29, // 41: tally.v1.LogService.SubmitStream:output_type -> tally.v1.SubmitStreamResponse
+	3,  // 42: tally.v1.LogService.GetCertificate:output_type -> tally.v1.GetCertificateResponse
+	5,  // 43: tally.v1.LogService.Barrier:output_type -> tally.v1.BarrierResponse
+	7,  // 44: tally.v1.LogService.GetHandovers:output_type -> tally.v1.GetHandoversResponse
+	9,  // 45: tally.v1.LogService.GetEntry:output_type -> tally.v1.GetEntryResponse
+	11, // 46: tally.v1.LogService.Lookup:output_type -> tally.v1.LookupResponse
+	13, // 47: tally.v1.LogService.ProveInclusion:output_type -> tally.v1.ProveInclusionResponse
+	15, // 48: tally.v1.LogService.ProveConsistency:output_type -> tally.v1.ProveConsistencyResponse
+	17, // 49: tally.v1.LogService.ProveResult:output_type -> tally.v1.ProveResultResponse
+	19, // 50: tally.v1.LogService.Tail:output_type -> tally.v1.TailResponse
+	22, // 51: tally.v1.LogService.Query:output_type -> tally.v1.QueryResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_log_proto_init() }
@@ -1731,7 +1809,7 @@ func file_tally_v1_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_log_proto_rawDesc), len(file_tally_v1_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
