@@ -109,6 +109,7 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		s.fixTarget()
 		r.compareClocks(passed[len(passed)-1], r.View())
 	}
+	r.noteCurrent()
 	for _, p := range passed {
 		close(p.passed)
 	}

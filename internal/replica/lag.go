@@ -9,9 +9,9 @@ import (
 const (
 	// A node lags once its log is longLag behind the voters'.
 	longLag = time.Second
-	// A learner that is hopelessLag behind, and not about to catch up, holds a read for only laggardsPatience. Another node can answer sooner.
-	// A change of leader or of parents takes less.
-	hopelessLag      = 3 * time.Second
+	// A learner that was last current over longSpell ago, and is not about to catch up, holds a read for only laggardsPatience.
+	// Another node can answer sooner. A change of leader or of parents takes less.
+	longSpell        = 3 * time.Second
 	laggardsPatience = 100 * time.Millisecond
 )
 
@@ -31,6 +31,17 @@ func (r *Replica) progress() progress {
 		p.lag = max(p.lag, p.quiet)
 	}
 	return p
+}
+
+// noteCurrent follows each new view.
+func (r *Replica) noteCurrent() {
+	if !r.progress().lags() {
+		r.currentAt.Store(int64(time.Since(r.openedAt)))
+	}
+}
+
+func (r *Replica) longBehind() bool {
+	return r.progress().lags() && time.Since(r.openedAt)-time.Duration(r.currentAt.Load()) > longSpell
 }
 
 // compareClocks follows a barrier. Its block is of about the moment that it was sent, however late that block has come.
@@ -55,7 +66,7 @@ func (r *Replica) Await(ctx context.Context, most time.Duration) (context.Contex
 	var look func()
 	look = func() {
 		lag, waited := r.progress().lag, time.Since(began)
-		if gain := (first - lag).Seconds() / waited.Seconds(); lag > hopelessLag && lag.Seconds() > gain*(most-waited).Seconds() {
+		if gain := (first - lag).Seconds() / waited.Seconds(); r.longBehind() && lag.Seconds() > gain*(most-waited).Seconds() {
 			refuse(fmt.Errorf("%w: its log is %v old", ErrTooStale, lag.Round(time.Millisecond)))
 		} else if ctx.Err() == nil {
 			time.AfterFunc(laggardsPatience, look)

@@ -71,13 +71,14 @@ func TestACutOffLearnerBacksOffAndAVoterDoesNot(t *testing.T) {
 func TestAReadWaitsOnlyOnALearnerThatWillSoonBeCurrent(t *testing.T) {
 	const most = 5 * time.Second
 	for name, c := range map[string]struct {
-		lag, clockAhead time.Duration
-		gain            time.Duration // on the log, for each unit of time
-		started         bool
-		want            error
+		lag, clockAhead     time.Duration
+		gain                time.Duration // on the log, for each unit of time
+		started, wasCurrent bool
+		want                error
 	}{
 		"current":              {want: context.DeadlineExceeded},
-		"briefly behind":       {lag: 2 * longLag, want: context.DeadlineExceeded},
+		"briefly behind":       {lag: 2 * longLag, wasCurrent: true, want: context.DeadlineExceeded},
+		"steadily behind":      {lag: 2 * longLag, want: ErrTooStale},
 		"far behind":           {lag: time.Minute, want: ErrTooStale},
 		"catching up slowly":   {lag: time.Minute, gain: 2, want: ErrTooStale},
 		"catching up in time":  {lag: time.Minute, gain: 20, want: context.DeadlineExceeded},
@@ -86,11 +87,18 @@ func TestAReadWaitsOnlyOnALearnerThatWillSoonBeCurrent(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r, began := new(Replica), time.Now()
-			if c.started {
+			if r.openedAt = began.Add(-time.Hour); c.started {
 				r.openedAt = began
 			}
+			if c.wasCurrent {
+				r.currentAt.Store(int64(time.Hour))
+			}
 			follow := func() {
+				defer r.noteCurrent()
 				lag := max(0, c.lag-c.gain*time.Since(began))
+				if c.wasCurrent && time.Since(began) > 2*time.Second {
+					lag = 0
+				}
 				r.view.Store(&View{Time: time.Now().Add(-lag - c.clockAhead).UnixMilli(), received: time.Now()})
 			}
 			follow()
@@ -112,8 +120,8 @@ func TestOnlyALearnerThatIsFarBehindAndServesPutsOffItsStateHash(t *testing.T) {
 		lag, want       time.Duration
 		voter, unproved bool
 	}{
-		"briefly behind":             {lag: 2 * time.Second, want: time.Second / 2},
-		"far behind":                 {lag: 6 * time.Second, want: 3 * time.Second},
+		"briefly behind":             {lag: 6 * time.Second, want: time.Second / 2},
+		"far behind":                 {lag: 12 * time.Second, want: 3 * time.Second},
 		"an hour behind":             {lag: time.Hour, want: 8 * time.Second},
 		"a voter":                    {lag: time.Hour, voter: true, want: time.Second / 2},
 		"with no hash compared, yet": {lag: time.Hour, unproved: true, want: time.Second / 2},
