@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"tally/client"
 )
@@ -33,7 +34,10 @@ func Check(ctx context.Context, config Config) (next uint64, _ error) {
 	if err != nil {
 		return 0, fmt.Errorf("the schema %q: %w", config.Schema, err)
 	}
-	if err := db.exportAgain(ctx, tx); err != nil {
+	// A copy pulls its rows from a second goroutine, which Go forbids if the first is locked to a thread, as the caller's may be.
+	var unlocked errgroup.Group
+	unlocked.Go(func() error { return db.exportAgain(ctx, tx) })
+	if err := unlocked.Wait(); err != nil {
 		return 0, err
 	}
 	var faults []error
