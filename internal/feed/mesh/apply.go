@@ -116,21 +116,31 @@ func (l *learner) applied(now time.Duration, chain []*parcel, err error) {
 			l.unacked += p.bytes
 		}
 	case local.IsRefusal(err):
-		for _, p := range chain {
-			l.reject(now, p, err)
-		}
+		l.reject(now, err, chain...)
 	default:
 		l.fedAt = now
 	}
 	l.noteHead(now)
 }
 
-// reject drops a parcel that the log refused. Its source may have lied, or may hold a second history, so it is audited too.
-func (l *learner) reject(now time.Duration, p *parcel, cause error) {
+// reject drops parcels that the log refused together, or only those that relays have spoilt.
+func (l *learner) reject(now time.Duration, cause error, chain ...*parcel) {
+	explained := false
+	for _, p := range chain {
+		explained = l.exposeForgers(now, p) || explained
+	}
+	for _, p := range chain {
+		if !explained {
+			l.blame(now, p, cause)
+		}
+	}
+}
+
+// blame drops a parcel that the log refused. Its source may have lied, or may hold a second history, so it is audited too.
+func (l *learner) blame(now time.Duration, p *parcel, cause error) {
 	l.parcels = slices.DeleteFunc(l.parcels, func(other *parcel) bool { return other == p })
 	if b := p.sealed; b != nil {
-		l.policy.Spoilt(&b.record)
-		l.Forget(&b.record)
+		l.spoil(b)
 		seat := l.history().Membership().Seats[b.seal.Seat]
 		feed.Complain(l.cfg.Logger, seat.Address, fmt.Errorf("a block that it sealed failed: %w", cause))
 		l.audit(now)

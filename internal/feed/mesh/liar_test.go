@@ -72,6 +72,29 @@ func TestLearnersGetPastABadRelay(t *testing.T) {
 	}
 }
 
+// Chunks this large go into a block unchecked, unless they are passed on.
+func TestARelayThatSpoilsLargeBlocksIsFoundOut(t *testing.T) {
+	c := newCluster(t).running()
+	nodes := c.listed(8, false)
+	bad, rest := nodes[0], nodes[1:]
+	bad.tamper.Store(new(func(m message) []byte {
+		out := appendFrame(nil, m)
+		if c, is := m.(chunk); is && len(c.Bytes) >= trustedBytes {
+			out[len(out)-len(c.Bytes)/2] ^= 1
+		}
+		return out
+	}))
+	c.await("three learners have named it", func() bool {
+		c.awaitSize(c.fillLarge(400, 1000), rest...)
+		return len(c.voters[0].row(bad.cfg.Name).Accusers) >= 3
+	})
+	for _, n := range rest {
+		if liars := n.Status().Liars; len(liars) > 1 || len(liars) == 1 && liars[0] != bad.cfg.Name {
+			t.Errorf("%s blames %v", n.cfg.Name, liars)
+		}
+	}
+}
+
 // mock says that it holds much, and answers a range with the span for its start, however often it is asked.
 func (c *cluster) mock(spans map[uint64]local.Span) (address string) {
 	mock := c.learner("mock")
@@ -225,7 +248,7 @@ func FuzzDecode(f *testing.F) {
 	sealed := stripe.Split(stripe.Seal{End: 2, Code: stripe.Code{Data: 4, Total: 6, Offset: 19}}, block.payload()...)
 	for _, m := range []message{
 		hello{"a:1", true, 3}, handover(log.Handovers[0]), holding{1, 2, 3}, subscribe{5, 4, true}, chunk{sealed.Chunk(5), true},
-		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true}, part{1, 2, block}, refusal{7}, nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},
+		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true}, part{1, 2, block}, refusal{7}, delay(time.Second), nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},
 		enrol{Name: "l", Address: "l:1"}, complaint{"l", "m", true}, rosterHint{2, []roster.Member{{Name: "l", Address: "l:1", Place: 3}}},
 		notice{Reign: 2, Seat: 1}, cut{sealed.Seal, 7, 9, block.Certificate, block.Order}, shared{1, 2}, audit{9}, auditReply{block.Certificate, verify.Hash{1}, []verify.Hash{{2}}},
 	} {

@@ -53,6 +53,7 @@ type link struct {
 	readAt     atomic.Int64 // when its last bytes came
 	partAt     atomic.Int64 // when the last bytes of a range came
 	attestee   atomic.Bool  // the peer asks for attestations
+	lent       *[]byte      // holds the chunk that is being handled; the reader's own
 	inPart     bool         // the frame that is being read is one; the reader's own
 	pacing     pacing       // the writer's own
 	auditReply auditReply   // the last that came; the reader's own
@@ -138,7 +139,15 @@ func (l *link) readFrame() ([]byte, error) {
 	if l.inPart = start[4] == tagPart; l.inPart {
 		l.partAt.Store(l.readAt.Load())
 	}
-	return frame.Read(l.reader, nil, maxFrame)
+	if start[4] != tagChunk {
+		return frame.Read(l.reader, nil, maxFrame)
+	}
+	l.lent = buffers.Get().(*[]byte)
+	raw, err := frame.Read(l.reader, *l.lent, maxFrame)
+	if cap(raw) <= 2*batchBytes {
+		*l.lent = raw
+	}
+	return raw, err
 }
 
 func (l *link) read() (message, error) {
@@ -153,13 +162,17 @@ func (l *link) read() (message, error) {
 	return m, nil
 }
 
-// listen hands each message to handle, until either fails.
+// listen hands each message to handle, until either fails. A chunk's memory lasts only until handle returns.
 func (l *link) listen(handle func(*link, message) error) error {
 	defer l.close()
 	for {
 		m, err := l.read()
 		if err == nil {
 			err = handle(l, m)
+		}
+		if l.lent != nil {
+			buffers.Put(l.lent)
+			l.lent = nil
 		}
 		if err != nil {
 			return err
@@ -214,7 +227,7 @@ func (l *link) next() (q queued, ok bool) {
 	return queued{}, false
 }
 
-// buffers lends out write buffers, so that a link at rest holds none.
+// buffers lends out memory for one write or one chunk, so that a link at rest holds none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // write sends what is queued. Handovers go first, so that the peer can check every seal that follows,

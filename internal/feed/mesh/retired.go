@@ -89,9 +89,9 @@ func (l *learner) awaitProof(p *parcel) {
 func (l *learner) passOver(now time.Duration, p *parcel) {
 	l.parcels = slices.DeleteFunc(l.parcels, func(other *parcel) bool { return other == p })
 	switch q := p.fetched; {
+	case l.exposeForgers(now, p):
 	case q == nil:
-		l.policy.Spoilt(&p.sealed.record)
-		l.Forget(&p.sealed.record)
+		l.spoil(p.sealed)
 	case q.epoch < l.history().Membership().Epoch: // Its source may not have known.
 		l.policy.Drop(q.Range)
 	default:

@@ -44,8 +44,8 @@ const (
 // Gather is the time between blocks, for a number of learners and a log that grows by some bytes a second.
 func Gather(learners int, rate float64) time.Duration {
 	least := min(busyGather, leastGather+time.Duration(learners)*busyGather/40)
-	if rate > ShareRate { // All three voters code each block, and should do so in few pieces.
-		least = max(least, busyGather/2)
+	if rate > ShareRate { // All three voters code each block, and a learner's time goes on messages and wake-ups.
+		least = busyGather
 	}
 	most := min(mostGather, time.Duration(learners)*mostGather/400)
 	if learners >= smallForest && rate > stripe.LightRate {

@@ -1,7 +1,6 @@
 package stripe
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"math/bits"
 	"slices"
@@ -33,35 +32,6 @@ func Split(s Seal, payload ...[]byte) *Block {
 	b := newBlock(s, append(slices.Clip(payload), padding)...)
 	b.coding.Do(b.code)
 	b.Root = b.tree[1]
-	return b
-}
-
-// Join rebuilds a block from at least Data different chunks of one seal, which Genuine has accepted.
-func Join(chunks []*Chunk) *Block {
-	s := chunks[0].Seal
-	b, shards := newBlock(s, chunks[0].Bytes), make([][]byte, s.Total)
-	for _, c := range chunks {
-		shards[c.Index], b.tree[len(b.tree)/2+c.Index], b.hashed = c.Bytes, c.leaf, b.hashed|1<<c.Index
-	}
-	if s.Data == 1 {
-		b.hashed = 1 << chunks[0].Index // Only that one is known to be the payload.
-		return b
-	}
-	// Any chunk keeps the place of a missing one, so that the payload is written once and need not be zeroed first.
-	pieces := make([][]byte, s.Data)
-	for i := range pieces {
-		pieces[i] = shards[i]
-		if pieces[i] == nil {
-			pieces[i] = chunks[0].Bytes
-		}
-	}
-	b.data[0] = bytes.Join(pieces, nil)
-	for i := range pieces {
-		if shards[i] == nil {
-			shards[i] = b.dataChunk(i)[:0] // The library rebuilds into the room behind an empty slice.
-		}
-	}
-	must(coderFor(s.Code).ReconstructData(shards))
 	return b
 }
 

@@ -18,7 +18,8 @@ type Chunk struct {
 	Path  []byte // the digests beside the way from its leaf to the seal's root
 	Bytes []byte
 
-	leaf Digest // set by Genuine
+	leaf    Digest // set by Genuine
+	genuine bool
 }
 
 // Genuine reports whether the chunk is the one that its seal names. It does not check the seal.
@@ -32,7 +33,8 @@ func (c *Chunk) Genuine() bool {
 			at = nodeOf(beside, at)
 		}
 	}
-	return at == c.Root
+	c.genuine = at == c.Root
+	return c.genuine
 }
 
 // Append appends the chunk's encoding.

@@ -34,6 +34,30 @@ func received(t *testing.T, c *Chunk) *Chunk {
 	return c
 }
 
+func join(chunks ...*Chunk) *Block {
+	a := NewAssembly(chunks[0].Seal)
+	for _, c := range chunks {
+		a.Add(c)
+	}
+	return a.Join()
+}
+
+func TestNoChunkIsMadeFromAPayloadThatAnUncheckedOneHasSpoilt(t *testing.T) {
+	b := sealed(logtest.New("stripe"), Code{4, 6, 0}, []byte("forty bytes of entries, more or less...."))
+	for spoilt := range 4 {
+		chunks := []*Chunk{b.Chunk(0), b.Chunk(2), b.Chunk(3), b.Chunk(5)}
+		for i, c := range chunks {
+			if i != spoilt {
+				chunks[i] = received(t, c)
+			}
+		}
+		chunks[spoilt].Bytes = []byte("false text")
+		if c := join(chunks...).Chunk(1); c != nil {
+			t.Errorf("a relay would pass on %q, and be blamed for it", c.Bytes)
+		}
+	}
+}
+
 func TestAnyDataChunksRebuildTheBlockAndEveryOtherChunk(t *testing.T) {
 	random, log := rand.New(rand.NewPCG(1, 2)), logtest.New("stripe")
 	for _, code := range []Code{{1, 3, 19}, {4, 5, 0}, {8, 10, 3}, {16, 17, 7}, {16, 20, 1}} {
@@ -47,7 +71,7 @@ func TestAnyDataChunksRebuildTheBlockAndEveryOtherChunk(t *testing.T) {
 			for _, i := range random.Perm(int(code.Total))[:code.Data] {
 				some = append(some, received(t, block.Chunk(i)))
 			}
-			rebuilt := Join(some)
+			rebuilt := join(some...)
 			if !bytes.Equal(rebuilt.Payload(), payload) {
 				t.Fatalf("%v: %d bytes came back changed", code, len(payload))
 			}
@@ -99,7 +123,7 @@ func TestChunksOfNoOnePayloadAreNotRemade(t *testing.T) {
 	b.chunks[1], b.tree[3] = []byte("two"), leafOf([]byte("two"))
 	b.tree[1] = nodeOf(b.tree[2], b.tree[3])
 	b.Root = b.tree[1]
-	if c := Join([]*Chunk{received(t, b.Chunk(0))}).Chunk(1); c != nil {
+	if c := join(received(t, b.Chunk(0))).Chunk(1); c != nil {
 		t.Errorf("a relay would pass on %q, and be blamed for it", c.Bytes)
 	}
 }
