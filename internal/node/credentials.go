@@ -46,6 +46,7 @@ func (n *node) newEnrolment() *enrolment.Service {
 	if n.voter != nil {
 		config.Amend, config.Hear = n.voter.Amend, n.hearStranger
 	}
+	config.SealedTime = func() int64 { return n.feed.SealedTime() }
 	service := enrolment.New(config)
 	n.api.Standing, n.api.Credentials = service.Standing, n.Credentials
 	return service

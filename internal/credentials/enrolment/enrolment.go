@@ -32,6 +32,8 @@ type Config struct {
 	Unlisted func(pki.Identity)
 	// Hear takes a report, and returns the newest epoch that the node knows. It is nil on a learner.
 	Hear func(enrol.Report) uint64
+	// SealedTime, if set, is the log time of the newest entries that the node may have relayed.
+	SealedTime func() int64
 	// Dir holds a voter's issuing keys.
 	Dir    string
 	Bytes  *budget.Pool
@@ -101,13 +103,32 @@ func (s *Service) Run(ctx context.Context) error {
 	return nil
 }
 
-// A node whose log is further behind than lagging asks for the logged trust, once in laggingPause.
-const lagging, laggingPause = 3 * time.Second, 5 * time.Second
+const (
+	// A node whose log is further behind than lagging asks for the logged trust, once in laggingPause.
+	lagging, laggingPause = 3 * time.Second, 5 * time.Second
+	// Hundreds of learners may lag together, and would stay behind for their handshakes. So one that passes on nothing far
+	// beyond its own log asks about once in pauseEach for each learner, or as often as a client.
+	pauseEach = 75 * time.Millisecond
+)
+
+// isTimeToAsk spreads a herd's calls, with a chance in each round.
+func (s *Service) isTimeToAsk(round time.Duration) bool {
+	logTime := s.Replica.View().Time
+	if time.Since(time.UnixMilli(logTime)) <= lagging {
+		return false
+	}
+	var pause time.Duration
+	for range s.Replica.Facts().Of(verify.FactRoster) {
+		pause = min(enrol.RefreshEvery, pause+pauseEach)
+	}
+	ahead := s.SealedTime != nil && s.SealedTime()-logTime > lagging.Milliseconds()
+	return (ahead || pause <= laggingPause || rand.N(pause) < round) && s.credentials.ClaimRefresh(laggingPause)
+}
 
 // keepAheadOfTheLog gives a node that is behind the revocations at the end of the log. It may be relaying that end already.
 func (s *Service) keepAheadOfTheLog(ctx context.Context) {
 	for wait.Sleep(ctx, lagging/2+rand.N(lagging/2)) {
-		if time.Since(time.UnixMilli(s.Replica.View().Time)) > lagging && s.credentials.ClaimRefresh(laggingPause) {
+		if s.isTimeToAsk(lagging * 3 / 4) {
 			asking, cancel := context.WithTimeout(ctx, laggingPause)
 			var others sync.WaitGroup
 			others.Go(func() { s.Keeper.AskNeighbours(asking) })

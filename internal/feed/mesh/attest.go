@@ -108,12 +108,13 @@ func (s *sealer) publish() {
 		s.mu.Lock()
 		wanted := s.sealing && len(s.attestees) > 0
 		last, _ := s.turn.Last()
+		period := max(rowsEvery, last.Period, s.rest*4/3)
 		s.mu.Unlock()
 		if began := s.now(); !wanted {
 			next = nil
 		} else if a, ok := s.cfg.Log.Attestation(); ok && s.relay(a) {
 			// A little less than the other voters' pace, so that the next is sent as it arrives.
-			wait.Sleep(s.ctx, max(rowsEvery, last.Period)*3/4-(s.now()-began))
+			wait.Sleep(s.ctx, period*3/4-(s.now()-began))
 			continue
 		}
 		retry.Reset(restTime)
@@ -173,7 +174,7 @@ func (l *learner) takeAttestation(m attestation) error {
 	return nil
 }
 
-// askForAttestations asks the voters that feed this learner, the sources of its ranges, and those of a few stripes.
+// askForAttestations asks the voters that feed this learner, its lifeline, and the sources of a few stripes.
 // One of those is its own, whose tree leads to the voters, and a sparse forest uses them all. The caller holds mu.
 func (l *learner) askForAttestations(c *call) {
 	k := c.link
@@ -185,7 +186,11 @@ func (l *learner) askForAttestations(c *call) {
 		stripes |= 1 << ((l.position.Home + 4*i) % stripe.Count)
 	}
 	s := c.subscription
-	wanted := l.attests && (s.Stripes&stripes != 0 || s.Watch || s.Stripes != 0 && k.voter())
+	usual := !l.position.Listed || k.voter() || k.called == l.policy.Status().Lifeline
+	for i, source := range l.position.Sources {
+		usual = usual || stripes.Has(i) && source.Parent == k.called
+	}
+	wanted := l.attests && (s.Stripes&stripes != 0 || s.Watch && usual || s.Stripes != 0 && k.voter())
 	if wanted != k.attestor {
 		k.attestor = wanted
 		k.send(attend(wanted))

@@ -28,6 +28,7 @@ type call struct {
 	link         *link // nil while it is down
 	subscription route.Subscription
 	answeredAt   time.Duration // when the peer first said what it holds
+	revivals     int           // of late, for its silence
 	failed       bool          // some dial or link has ended
 }
 

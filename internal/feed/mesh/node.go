@@ -86,19 +86,21 @@ type Node struct {
 	tasks   sync.WaitGroup
 
 	// heard is the newest history that handovers from peers have shown. No entry is accepted by it.
-	heard   atomic.Pointer[verify.History]
-	serving *pace.Slots   // for ranges
-	wanting *pace.Slots   // for chunks, one request at a time for each name
-	budget  *pace.Budget  // for ranges; nil on a learner
-	watched chan struct{} // a peer has begun to watch
-	nonces  nonces
-	delay   atomic.Int64 // what a learner tells its callers, or noDelay
+	heard      atomic.Pointer[verify.History]
+	serving    *pace.Slots   // for ranges
+	wanting    *pace.Slots   // for chunks, one request at a time for each name
+	budget     *pace.Budget  // for ranges; nil on a learner
+	watched    chan struct{} // a peer has begun to watch
+	sealedTime atomic.Int64
+	nonces     nonces
+	delay      atomic.Int64 // what a learner tells its callers, or noDelay
 
 	attestation atomic.Pointer[attestation] // the newest; it changes under mu
 	attesting   chan struct{}               // a child has begun to ask for those, or this voter to seal
 
 	mu          sync.Mutex
 	roster      roster.Roster
+	rosterAt    time.Duration     // when that last changed
 	layouts     [2]*roster.Layout // full and thin
 	voters      []string
 	epoch       verify.Epoch             // theirs
@@ -237,6 +239,7 @@ func (n *Node) noteRoster(now time.Duration, r roster.Roster) {
 		return
 	}
 	n.layOut(r)
+	n.rosterAt = now
 	n.admit()
 	if n.learner != nil {
 		n.learner.place(now)

@@ -12,6 +12,9 @@ const (
 	// It is dialled again if it is still silent so many looks later. Counting looks leaves out the node's own pauses.
 	pingLooks = 4
 	lookTime  = time.Second
+	// That doubles mostRevivals times, until a link has lasted for calmLink.
+	mostRevivals = 2
+	calmLink     = time.Minute
 )
 
 // ping is a range that no log has. Every release answers it, in order, with a refusal.
@@ -19,12 +22,19 @@ var ping = fetch{From: math.MaxUint64}
 
 // pingCalls ends the calls that have died in silence. The caller holds mu.
 func (n *Node) pingCalls(now time.Duration) {
+	looks := pingLooks
+	if n.learner != nil {
+		looks += int(4 * n.learner.policy.Slack() / lookTime)
+	}
 	for _, c := range n.calls {
 		switch l := c.link; {
 		case l == nil:
 		case now-time.Duration(l.readAt.Load()) < pingAfter:
-			l.silentLooks = 0
-		case l.silentLooks == pingLooks:
+			if l.silentLooks = 0; now-l.openedAt > calmLink {
+				c.revivals = 0
+			}
+		case l.silentLooks >= looks<<c.revivals:
+			c.revivals = min(mostRevivals, c.revivals+1)
 			l.end(errRevived)
 		default:
 			if l.silentLooks++; l.silentLooks == 1 {

@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -167,5 +168,30 @@ func TestAFirstRangeOfLargeEntriesIsShort(t *testing.T) {
 		if isPart && p.Certified {
 			return
 		}
+	}
+}
+
+func TestAFarBehindLearnerTriesASnapshotOnceAndThenCopies(t *testing.T) {
+	const far = 100
+	c := newCluster(t)
+	size := c.fill(far + 1)
+	var skipper atomic.Pointer[feed.Node]
+	n := c.start(Config{Name: "late", Skip: func(ctx context.Context, sources []feed.Holder) {
+		if s := skipper.Load(); s != nil {
+			s.Skip(ctx, sources)
+		}
+	}})
+	var tries atomic.Int64
+	skipper.Store(feed.New(feed.Config{
+		Log: n.Log, SkipBeyond: far, MaySkip: func() bool { return true }, Alarms: n.cfg.Alarms, Logger: n.cfg.Logger,
+		Snapshot: func(context.Context, []string) error { tries.Add(1); return errors.New("nobody has one") },
+	}))
+	n.Stuck.Lock() // or it could copy the log before it looks
+	c.running().await("it tries a snapshot", func() bool { return tries.Load() > 0 })
+	n.Stuck.Unlock()
+	c.awaitSize(size, n)
+	c.await("it has no alarm", func() bool { return len(n.cfg.Alarms.List()) == 0 })
+	if tries.Load() != 1 {
+		t.Errorf("it tried %d times", tries.Load())
 	}
 }

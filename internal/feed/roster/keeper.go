@@ -14,6 +14,8 @@ const (
 	penalty = 10 * time.Minute
 	// forgotten is how long a learner that is away keeps its row, and so its place and its line in status.
 	forgotten = 7 * 24 * time.Hour
+	// longestProbe is all that a handshake and the hellos may take.
+	longestProbe = 20 * time.Second
 	// accusers must agree before a relay becomes a leaf, unless the roster is too small to have as many.
 	accusers = 3
 	// Each name's complaints count against only mostAccused others at a time, so a few that collude can demote only a few.
@@ -27,9 +29,10 @@ const (
 
 // Keeper decides the changes to a roster. Every voter tells its own what it hears, and the one that seals asks it for a Plan.
 type Keeper struct {
-	started  time.Time
-	learners map[string]*dossier
-	followed Roster
+	started   time.Time
+	plannedAt time.Time
+	learners  map[string]*dossier
+	followed  Roster
 }
 
 // dossier is what a voter has heard of one name.
@@ -51,7 +54,7 @@ type dossier struct {
 
 type probe struct {
 	address   string
-	at        time.Time // when it was last started
+	at        time.Time // when it was last started, or about when it ended
 	done      bool
 	reachable bool
 }
@@ -133,7 +136,7 @@ func (k *Keeper) Follow(now time.Time, r Roster) {
 // Probed notes whether a member that Plan listed answered at its address, under its name.
 func (k *Keeper) Probed(m Member, reachable bool) {
 	if p := &k.of(m.Name).probe; p.address == m.Address {
-		p.done, p.reachable = true, reachable
+		p.done, p.reachable, p.at = true, reachable, k.plannedAt
 	}
 }
 
@@ -171,6 +174,7 @@ type Plan struct {
 
 // Plan is called at least once a second, with the newest roster.
 func (k *Keeper) Plan(now time.Time, r Roster) Plan {
+	k.plannedAt = now
 	p := planner{Keeper: k, now: now, taken: map[forestPlace]bool{}}
 	listed, absent := map[string]bool{}, 0
 	for _, m := range r.Members {
@@ -356,6 +360,9 @@ func (p *planner) verdict(m Member, d *dossier) Standing {
 // reachable gives the result of a probe that is no older than age, or else asks for one.
 func (p *planner) reachable(m Member, age time.Duration) (reachable, known bool) {
 	last := &p.of(m.Name).probe
+	if !last.done {
+		age = max(age, longestProbe)
+	}
 	if last.address == m.Address && p.now.Sub(last.at) <= age {
 		return last.reachable, last.done
 	}

@@ -56,6 +56,9 @@ func (h Holding) covers(end uint64, time int64) bool {
 
 // Saw reports a block whose seal is good. It is followed by Got for the chunk that brought it.
 func (l *Learner) Saw(now time.Duration, b *Block) {
+	if l.latest != nil && now-l.latest.firstAt > l.lull() {
+		l.slack.falseAlarm(now, now-l.latest.firstAt)
+	}
 	b.firstAt, b.lastAt, b.delayed = now, now, l.window.delayOf(now, b)
 	for i := range b.Chunks().Each {
 		if s := b.Stripe(i); l.takenStripes().Has(s) && (!b.Parity(i) || !l.leanStripes().Has(s)) {
@@ -149,7 +152,7 @@ func (l *Learner) overdue(b *Block) time.Duration {
 
 // hedged is overdue for what no queue holds.
 func (l *Learner) hedged(b *Block) time.Duration {
-	return max(b.lastAt+(hedge+l.spread/2)*b.slack(), b.firstAt+min(mostQueue, b.delayed/3))
+	return max(b.lastAt+(hedge+l.spread/2)*b.slack()+l.Slack()/2, b.firstAt+min(mostQueue, b.delayed/3))
 }
 
 // repairAt is overdue, but sooner once the stripes have gone past a block. They keep their order, so congestion
@@ -174,12 +177,12 @@ func (l *Learner) repairAt(b *Block) time.Duration {
 // age judges the sources of the blocks that have had their time, and forgets those that are of no more use.
 func (l *Learner) age(now time.Duration) {
 	l.blocks = slices.DeleteFunc(l.blocks, func(b *Block) bool {
-		switch due := max(b.firstAt+leastGrace*b.slack(), l.overdue(b)+l.spread, b.firstAt+2*l.tardy.common); {
+		switch due := max(b.firstAt+leastGrace*b.slack()+2*l.Slack(), l.overdue(b)+l.spread, b.firstAt+2*l.tardy.common); {
 		case b.judged:
 		case l.heardAt >= due:
 			b.judged = true
 			l.judge(now, b)
-		case now-l.heardAt >= quiet+l.tardy.common: // Everything has stopped, so the fault is here or at the voters, and no parent's.
+		case now-l.heardAt >= quiet+l.tardy.common+l.Slack(): // Everything has stopped, so the fault is here or at the voters, and no parent's.
 			b.judged = true
 		}
 		needed := !l.held.covers(b.End, b.Time) && (b.Whole() || !l.appetite.muted && now-b.lastAt < outage)

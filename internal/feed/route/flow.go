@@ -37,6 +37,8 @@ const (
 	leastGather = 2 * time.Millisecond
 	busyGather  = 16 * time.Millisecond
 	mostGather  = 70 * time.Millisecond
+	// mostRest is a little less than a learner takes for an outage.
+	mostRest = quiet * 5 / 6
 	// From smallForest learners on, some are likely on narrow links, so a block waits until its chunks are worth their headers.
 	smallForest = 8
 )
@@ -164,6 +166,19 @@ func (f *Flow) Spacing(bytes int) time.Duration {
 	return f.usual * time.Duration(bytes) / time.Duration(f.window()) * 2 / 3
 }
 
+// Slowest is the longest that the heads have lately taken to apply a block.
+func (f *Flow) Slowest() time.Duration { return f.slowest }
+
+// Rest is the least time between a light log's blocks. Those cost a learner the same whatever they hold, so a forest
+// that is slow to apply them gets fewer.
+func (f *Flow) Rest(now time.Duration) time.Duration {
+	took := f.slowest
+	if len(f.flight) > 0 {
+		took = max(took, now-f.flight[0].at)
+	}
+	return min(mostRest, took/3)
+}
+
 // BlockBytes is the most that the next block should hold.
 func (f *Flow) BlockBytes() int { return min(mostBlock, max(leastBlock, max(f.lately, f.period)/12)) }
 
@@ -180,7 +195,7 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 	}
 	for len(f.flight) > 0 && f.flight[0].end <= applied {
 		done := f.flight[0]
-		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), 2*lostAfter))
+		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), max(2*lostAfter, min(mostSlack, 2*f.slowest))))
 		f.usual += (min(now-done.at, flightTime) - f.usual) / 4
 		switch took := now - done.at; {
 		case done.bytes == 0:

@@ -42,7 +42,7 @@ func (f *lifeline) lost(address string, candidates int) {
 func (l *Learner) SetOthers(addresses []string) { l.lifeline.others = addresses }
 
 func (l *Learner) patience() time.Duration {
-	return starveTime + time.Duration(l.lifeline.luck*float64(l.position.Learners)*float64(starveSpread))
+	return starveTime + 4*l.Slack() + time.Duration(l.lifeline.luck*float64(l.position.Learners)*float64(starveSpread))
 }
 
 func (l *Learner) fed(now time.Duration) bool {
@@ -77,7 +77,7 @@ func (l *Learner) holdLifeline(now time.Duration) {
 	if f.progressAt > f.chosenAt {
 		f.tries = 0
 	}
-	allowed := min(mostLifelineTime, lifelineTime<<min(8, f.tries/len(candidates)))
+	allowed := min(mostLifelineTime, lifelineTime<<min(8, f.tries/len(candidates))) + 4*l.Slack()
 	if known := slices.Contains(candidates, f.address) || slices.Contains(f.others, f.address); known && !f.failed && now-max(f.chosenAt, f.progressAt) < allowed {
 		return
 	}

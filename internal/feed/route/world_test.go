@@ -133,7 +133,9 @@ func (w *world) seal() {
 	case woke:
 		w.next = w.now + LinkTime
 	case end.Size == head.Size:
-		w.next = w.now + Gather(w.layout.Len(), w.rate)
+		if w.next = w.now + Gather(w.layout.Len(), w.rate); sparse {
+			w.next = max(w.next, w.now+w.flow.Rest(w.now))
+		}
 	case backlog: // The voters' latency is not simulated, so their budget stands at its ceiling.
 		w.next = w.now + max(w.flow.Spacing(b.Bytes), time.Duration(float64(b.Bytes)/MostRate*float64(time.Second)))
 	}

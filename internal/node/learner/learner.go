@@ -109,6 +109,9 @@ func (l *Learner) Status() mesh.Status { return l.mesh.Status() }
 // Peers is [mesh.Node.Peers].
 func (l *Learner) Peers() []string { return l.mesh.Peers() }
 
+// SealedTime is [mesh.Node.SealedTime].
+func (l *Learner) SealedTime() int64 { return l.mesh.SealedTime() }
+
 // Hear is [mesh.Node.Hear].
 func (l *Learner) Hear(handovers ...verify.Handover) { l.mesh.Hear(handovers...) }
 

@@ -23,19 +23,27 @@ const (
 	lookEvery   = 250 * time.Millisecond
 	reportEvery = time.Second
 	reportTime  = 5 * time.Second
+	// A log that takes none of the voters' blocks for slowTime may be of another history.
+	slowTime = 10 * time.Second
 )
 
 // AsStranger shows a report with no credential, and returns the newest epoch that the node knows.
 type AsStranger func(ctx context.Context, address string, t enrol.Report) (knownEpoch uint64, err error)
 
 // KeepReporting shows the learner's certificate to the voters and the seeds for as long as its log stands still, until ctx ends.
-func (m *Memory) KeepReporting(ctx context.Context, web *http.Client, asStranger AsStranger, seeds []string) error {
+// sealedTime is that of the newest block that it has heard of. While that rises the voters go on, and the learner is only slow.
+func (m *Memory) KeepReporting(ctx context.Context, web *http.Client, asStranger AsStranger, seeds []string, sealedTime func() int64) error {
 	for ctx.Err() == nil {
 		view := m.replica.View()
 		moved := func() bool { return m.replica.View().Certificate != view.Certificate }
-		for since := time.Now(); !moved() && time.Since(since) < stillAfter; {
+		// Counting looks leaves out the learner's own pauses, after which a herd would call the voters before it read their blocks.
+		for since, sealed, still := time.Now(), sealedTime(), time.Duration(0); !moved() && still < stillAfter; {
 			if !wait.Sleep(ctx, lookEvery) {
 				return nil
+			}
+			still += lookEvery
+			if newest := sealedTime(); newest > sealed && time.Since(since) < slowTime {
+				sealed, still = newest, 0
 			}
 		}
 		if view.Certificate == (verify.Certificate{}) || moved() {
