@@ -109,6 +109,7 @@ type Node struct {
 	attestees   map[*link]struct{}       // the callers that ask for attestations
 	uplink      route.Uplink
 	calls       map[string]*call // by address
+	revivedAt   time.Duration    // when one was last ended for its silence
 	blocks      map[blockID]*block
 	reports     map[string]heardReport // by name
 	logTime     int64

@@ -26,6 +26,11 @@ func (n *Node) pingCalls(now time.Duration) {
 	if n.learner != nil {
 		looks += int(4 * n.learner.policy.Slack() / lookTime)
 	}
+	// If all are silent the path is likely down, and a herd that replaced them all would meet its end with thousands of handshakes.
+	outage := true
+	for _, c := range n.calls {
+		outage = outage && (c.link == nil || now-time.Duration(c.link.readAt.Load()) >= 2*pingAfter)
+	}
 	for _, c := range n.calls {
 		switch l := c.link; {
 		case l == nil:
@@ -34,6 +39,10 @@ func (n *Node) pingCalls(now time.Duration) {
 				c.revivals = 0
 			}
 		case l.silentLooks >= looks<<c.revivals:
+			if outage && now-n.revivedAt < time.Duration(looks)*lookTime {
+				continue
+			}
+			n.revivedAt = now
 			c.revivals = min(mostRevivals, c.revivals+1)
 			l.end(errRevived)
 		default:

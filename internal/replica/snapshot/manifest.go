@@ -30,6 +30,8 @@ type Manifest struct {
 	Tables []verify.TableRoot `json:"tables,omitempty"`
 	// Witnesses are the two state-hash entries, without proofs: those are made afresh for each peer.
 	Witnesses [2]verify.Witness `json:"witnesses"`
+
+	described *state.Facts // knows the root of Facts, which with hundreds of learners takes a millisecond and seldom changes
 }
 
 // NewManifest hashes a machine's snapshot, taken when the two trees had these frontiers.
@@ -46,7 +48,7 @@ func Describe(log, results verify.Frontier, c *state.Checkpoint, tables *state.H
 	defer state.Rescue(c.Size, &err)
 	m = NewManifest(log, results, c.Snapshot)
 	err = tables.Hash(c)
-	m.Time, m.Facts, m.Tables = c.Time, c.Facts.All(), c.Roots()
+	m.Time, m.Facts, m.described, m.Tables = c.Time, c.Facts.All(), c.Facts, c.Roots()
 	return m, err
 }
 
@@ -55,7 +57,11 @@ func (m Manifest) Layout() *verify.Layout {
 	if len(m.Facts) == 0 {
 		return nil
 	}
-	return &verify.Layout{Time: m.Time, Snapshot: m.machineHash(), Facts: state.NewFacts(m.Facts).Root(), Tables: m.Tables}
+	facts := m.described
+	if rows := facts.All(); len(rows) != len(m.Facts) || &rows[0] != &m.Facts[0] {
+		facts = state.NewFacts(m.Facts)
+	}
+	return &verify.Layout{Time: m.Time, Snapshot: m.machineHash(), Facts: facts.Root(), Tables: m.Tables}
 }
 
 func (m Manifest) machineHash() verify.Hash {
