@@ -129,10 +129,21 @@ func (l *learner) reject(now time.Duration, cause error, chain ...*parcel) {
 	for _, p := range chain {
 		explained = l.exposeForgers(now, p) || explained
 	}
+	// A tail has no certificate of its own, so it may be the false one, or be made to seem so.
+	shared := slices.ContainsFunc(chain, func(p *parcel) bool { return p.fetched != nil && !p.certified })
 	for _, p := range chain {
-		if !explained {
+		switch {
+		case explained:
+		case !shared:
 			l.blame(now, p, cause)
+		case p.sealed != nil:
+			l.spoil(p.sealed)
+		default:
+			l.policy.Drop(p.fetched.Range)
 		}
+	}
+	if shared && !explained {
+		l.waryUntil = now + waryTime
 	}
 }
 

@@ -38,7 +38,8 @@ const (
 	tagAttend
 	tagAttestation
 	tagSignedCensus // This waits for rules 5.
-	tagDelay        // This waits for rules 6.
+	tagDelay        // This and the next wait for rules 6.
+	tagExactFetch
 	tags
 )
 
@@ -68,10 +69,11 @@ type (
 		Chunks stripe.Set
 	}
 	// fetch is a route.Range. It is answered by parts, of which the last has a certificate, or by a refusal.
+	// An exact one may end at To instead. The entries past its last certificate then come first, as its tail.
 	fetch struct {
-		Serial   uint32
-		From, To uint64
-		Aligned  bool
+		Serial         uint32
+		From, To       uint64
+		Aligned, Exact bool
 	}
 	part struct {
 		Serial uint32
@@ -184,11 +186,17 @@ func (m want) encode(w *wire.Writer) {
 }
 
 func (m fetch) encode(w *wire.Writer) {
-	w.U8(tagFetch)
+	tag := tagFetch
+	if m.Exact {
+		tag = tagExactFetch
+	}
+	w.U8(tag)
 	w.U32(m.Serial)
 	w.U64(m.From)
 	w.U64(m.To)
-	w.Bool(m.Aligned)
+	if !m.Exact {
+		w.Bool(m.Aligned)
+	}
 }
 
 func (m part) encode(w *wire.Writer) {

@@ -57,7 +57,8 @@ func (l *learner) doubts(p *parcel) bool {
 	history := l.history()
 	if b := p.sealed; b != nil {
 		seats := history.Membership().Seats
-		return !slices.ContainsFunc(seats[:], func(s verify.Seat) bool { return s.Key == b.sealer }) && l.retired(history, p.Certificate)
+		vouched := !p.onTrust && slices.ContainsFunc(seats[:], func(s verify.Seat) bool { return s.Key == b.sealer })
+		return !vouched && l.retired(history, p.Certificate)
 	}
 	k := p.fetched.link
 	return l.Doubts(p.Certificate, k.called, k.conn.Peer) && history.CheckPrefix(p.Certificate, p.onward.Proof, p.onward.Certificate) != nil
@@ -87,9 +88,12 @@ func (l *learner) awaitProof(p *parcel) {
 
 // passOver drops a parcel that is in doubt, to be fetched again. Nobody is accused, since its source may be behind too. The caller holds mu.
 func (l *learner) passOver(now time.Duration, p *parcel) {
+	if p.onTrust { // Its seal speaks for it only once its chunks are known to be the seal's.
+		l.exposeForgers(now, p)
+		return
+	}
 	l.parcels = slices.DeleteFunc(l.parcels, func(other *parcel) bool { return other == p })
 	switch q := p.fetched; {
-	case l.exposeForgers(now, p):
 	case q == nil:
 		l.spoil(p.sealed)
 	case q.epoch < l.history().Membership().Epoch: // Its source may not have known.

@@ -80,6 +80,7 @@ type parcel struct {
 	end       uint64
 	bytes     int
 	certified bool
+	onTrust   bool       // some of its chunks have not been checked against their seal
 	onward    auditReply // what came just before a range's certificate
 
 	sealed  *block // where it came from: one of these two

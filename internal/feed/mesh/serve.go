@@ -12,6 +12,7 @@ import (
 	"tally/internal/feed/route"
 	"tally/internal/feed/stripe"
 	"tally/internal/net/transport"
+	"tally/verify"
 )
 
 const (
@@ -35,6 +36,8 @@ const (
 	// leastRange longer than what its link has carried in about the last rangeTime.
 	leastRange = 512 << 10
 	rangeTime  = time.Second
+	// A range that ends at a certificate shows by itself whether it is true, which is worth leastOverrun.
+	leastOverrun = 32 << 10
 	// partTime is how long a peer may take to read a megabyte of the range that it asked for.
 	partTime = 30 * time.Second
 
@@ -270,12 +273,37 @@ func (n *Node) sendRange(l *link, m fetch) error {
 	if len(spans) > 1 {
 		spans = spans[1:]
 	}
+	if tail, cut := cutTail(spans[len(spans)-1], m); cut {
+		if err := n.sendSpan(l, m.Serial, tail, false); err != nil {
+			return err
+		}
+		spans = spans[:len(spans)-1]
+	}
 	for i, span := range spans {
 		if err := n.sendSpan(l, m.Serial, span, i == len(spans)-1); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// cutTail ends an exact range's last span at the range's end, unless that saves little, or leaves much without a certificate.
+func cutTail(span local.Span, m fetch) (tail local.Span, cut bool) {
+	if !m.Exact || m.From >= m.To || span.Certificate.Size <= m.To {
+		return span, false
+	}
+	length := 0
+	for range m.To - span.First {
+		size, err := verify.EntrySize(span.Entries[length:])
+		if err != nil {
+			return span, false
+		}
+		length += size
+	}
+	tail = local.Span{First: span.First, Entries: span.Entries[:length]}
+	tail.Certificate.Size = m.To
+	// A span of several parts is cut in any case, since one of them might end there, and be taken for the last.
+	return tail, length <= rangeBytes && (len(span.Entries)-length >= leastOverrun || len(span.Entries) > segmentBytes)
 }
 
 func (n *Node) sendSpan(l *link, serial uint32, span local.Span, last bool) error {

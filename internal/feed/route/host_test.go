@@ -9,15 +9,15 @@ import (
 
 // costs is a learner's processor time, in nanoseconds a byte, and for each message that it reads or writes.
 type costs struct {
-	in, out, parse, apply float64
-	message, block        time.Duration
+	in, out, read, parse, apply float64
+	message, block              time.Duration
 }
 
 // measuredCosts fit 400 VMs whose packets were tunnelled: 1.24 cores for 36 MB/s in, 41 out and 33 applied, and 1.2 for 73, 24 and 14.
-var measuredCosts = costs{in: 9, out: 7, parse: 5, apply: 11, message: 40 * time.Microsecond, block: 600 * time.Microsecond}
+var measuredCosts = costs{in: 9, out: 7, read: 3, parse: 5, apply: 11, message: 40 * time.Microsecond, block: 600 * time.Microsecond}
 
 func (c costs) times(f float64) costs {
-	return costs{c.in * f, c.out * f, c.parse * f, c.apply * f, time.Duration(float64(c.message) * f), time.Duration(float64(c.block) * f)}
+	return costs{c.in * f, c.out * f, c.read * f, c.parse * f, c.apply * f, time.Duration(float64(c.message) * f), time.Duration(float64(c.block) * f)}
 }
 
 func perByte(cost float64, bytes int) time.Duration { return time.Duration(cost * float64(bytes)) }
@@ -133,9 +133,15 @@ func (c *connection) write() {
 			batch, bytes = append(batch, (*queue)[0]), bytes+(*queue)[0].bytes
 		}
 	}
+	stored := 0
+	for _, l := range batch {
+		if l.chunkAt == 0 {
+			stored += l.bytes
+		}
+	}
 	c.writing, c.unread = true, c.unread+bytes
 	n := c.server
-	n.work(n.costs.message+perByte(n.costs.out, bytes), func() {
+	n.work(n.costs.message+perByte(n.costs.out, bytes)+perByte(n.costs.read, stored), func() {
 		batch[0].deliver = c.withNews(batch[0].deliver)
 		n.send(c.caller, bytes, func() {
 			c.arrived = append(c.arrived, batch...)

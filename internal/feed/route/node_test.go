@@ -3,6 +3,7 @@ package route
 import (
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"tally/internal/feed/roster"
@@ -19,6 +20,7 @@ type node struct {
 	received int   // counted only on a host
 	host     *host // nil if work takes no time
 	applying bool
+	stood    []Holding
 	layouts  []loggedLayout // that its log has yet to reach; only on a host
 	spent    time.Duration  // until when a voter's budget is used up
 
@@ -142,6 +144,7 @@ func (n *node) noteCallers() {
 func (n *node) start() {
 	n.policy = NewLearner(n, rand.New(rand.NewPCG(n.random.Uint64(), 0)), n.held, nil)
 	n.policy.Frugal = true
+	n.policy.SetExact(true)
 	n.policy.SetVoters([]string{"a", "b", "c"})
 	n.after(0, n.place)
 	n.every(200*ms, func() { n.acknowledge() })
@@ -184,25 +187,49 @@ func (n *node) apply() {
 
 // following is where the blocks and ranges at hand take a log next. A host takes them one at a time.
 func (n *node) following(held Holding) Holding {
-	next := held
-	for _, b := range n.policy.blocks {
-		if b.Whole() && b.First <= next.Size && b.End > next.Size {
-			if next = (Holding{Size: b.End, Time: b.Time}); n.host != nil {
-				return next
-			}
+	next, reached := held, held.Size
+	take := func(first uint64, end, certified Holding) (more bool) {
+		if first > reached || end.Size <= reached && certified.Size <= next.Size || n.host != nil && next != held {
+			return false
 		}
+		if reached = max(reached, end.Size); certified.Size > next.Size {
+			next = certified
+		}
+		return true
 	}
-	for _, r := range n.policy.ranges {
-		if r.done && r.first <= next.Size && r.end > next.Size {
-			if next = (Holding{Size: r.end, Time: r.time}); n.host != nil {
-				return next
-			}
+	for more := true; more && next == held; {
+		more = false
+		for _, b := range n.policy.blocks {
+			end := Holding{Size: b.End, Time: b.Time}
+			more = b.Whole() && take(b.First, end, end) || more
+		}
+		for _, r := range n.policy.ranges {
+			more = r.done && take(r.first, Holding{Size: r.end}, Holding{Size: r.Certified, Time: r.time}) || more
 		}
 	}
 	return next
 }
 
+// storedAt is the first certificate of at least a size that the node can serve. On a host it has only those at which its log has stood.
+func (n *node) storedAt(size uint64) Holding {
+	if at := sort.Search(len(n.stood), func(i int) bool { return n.stood[i].Size >= size }); at > 0 && at < len(n.stood) {
+		return n.stood[at]
+	}
+	return n.certificateAt(size)
+}
+
+func (n *node) storedBefore(size uint64) Holding {
+	if at := sort.Search(len(n.stood), func(i int) bool { return n.stood[i].Size >= size }); at > 0 {
+		return n.stood[at-1]
+	}
+	at := n.certificateAt(size).Time - 1
+	return Holding{Size: n.ends[at], Time: at}
+}
+
 func (n *node) advance(next Holding) {
+	if n.host != nil {
+		n.stood = append(n.stood, next)
+	}
 	n.count(next)
 	n.held = next
 	n.policy.Applied(n.now, next)
@@ -335,9 +362,14 @@ func (n *node) Fetch(address string, r *Range) {
 	c := n.calls[address]
 	n.fetched = append(n.fetched, r)
 	c.ask(func() {
-		first, end := r.From, n.certificateAt(r.To)
+		first, end := r.From, c.server.storedAt(r.To)
 		if r.Aligned {
-			first = n.certificateAt(first).Size
+			first = c.server.storedAt(first).Size
+		}
+		certified := end
+		if r.Exact && end.Size > r.To {
+			certified = c.server.storedBefore(r.To)
+			end = Holding{Size: r.To, Time: certified.Time}
 		}
 		bytes := int(end.Size-first) * entryBytes
 		busy := c.server.spent > n.now+50*ms || c.server.policy == nil && n.policy.position.Listed && n.herd.Awaits(n.now, r.From, n.policy.position.Sources[n.policy.position.Home].Parent == roster.Voters)
@@ -353,6 +385,7 @@ func (n *node) Fetch(address string, r *Range) {
 			if busy {
 				n.policy.Refused(n.now, r)
 			} else {
+				r.Certified = certified.Size
 				n.policy.Fetched(n.now, r, first, end.Size, end.Time, bytes)
 			}
 		}}, !busy)

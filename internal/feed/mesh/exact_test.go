@@ -1,0 +1,83 @@
+package mesh
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"tally/internal/testing/kit/logtest"
+)
+
+const sparseBlocks, sparseEntries = 12, 3000
+
+// sparselyCertified has the voters hold a log with three megabytes between certificates, as a learner does that has been behind.
+// They send each part as spoil leaves it.
+func sparselyCertified(t *testing.T, spoil func(*part)) (c *cluster, size uint64) {
+	c = newCluster(t)
+	c.unswitched = true
+	for range sparseBlocks {
+		size = c.fillLarge(sparseEntries, 1000)
+	}
+	for _, v := range c.running().voters {
+		v.tamper.Store(new(func(m message) []byte {
+			if p, is := m.(part); is {
+				spoil(&p)
+				m = p
+			}
+			return appendFrame(nil, m)
+		}))
+	}
+	return c, size
+}
+
+func TestAnExactRangeEndsWhereItWasAskedTo(t *testing.T) {
+	c, _ := sparselyCertified(t, func(*part) {})
+	asker := c.learner("asker")
+	asker.stop()
+	k := logtest.Must(asker.dial(t.Context(), c.voters[0].cfg.Address))
+	for name, tc := range map[string]struct {
+		from, to uint64
+		firsts   []uint64
+		ends     bool // at a certificate
+	}{
+		"between two certificates": {100, 300, []uint64{100}, false},
+		"across one":               {sparseEntries - 100, sparseEntries + 200, []uint64{sparseEntries, sparseEntries - 100}, true},
+	} {
+		k.send(fetch{Serial: 1, From: tc.from, To: tc.to, Exact: true})
+		var firsts []uint64
+		var got parcel
+		for got.end < tc.to-tc.from {
+			if p, is := logtest.Must(k.read()).(part); is {
+				firsts, got.certified, p.Certified = append(firsts, p.First), p.Certified, false
+				certified := got.certified
+				c.check(got.add(p.segment, false, asker.lost()))
+				got.certified = certified
+			}
+		}
+		if got.end != tc.to-tc.from || !slices.Equal(firsts, tc.firsts) || got.certified != tc.ends {
+			t.Errorf("%s: %d entries came, in parts from %v, and the last has a certificate: %v", name, got.end, firsts, got.certified)
+		}
+	}
+}
+
+func TestALearnerJoinsRangesThatEndBetweenCertificates(t *testing.T) {
+	c, size := sparselyCertified(t, func(*part) {})
+	n := c.learner("late")
+	if c.awaitSize(size, n); len(n.Refusals()) > 0 {
+		t.Errorf("it refused %v", n.Refusals())
+	}
+}
+
+func TestAFalseTailIsNeverTakenAndStopsNobody(t *testing.T) {
+	var struck atomic.Bool
+	c, size := sparselyCertified(t, func(p *part) {
+		if !p.Certified && len(p.Entries) < segmentBytes/2 && !struck.Swap(true) {
+			p.Entries = slices.Clone(p.Entries)
+			p.Entries[len(p.Entries)-1] ^= 1
+		}
+	})
+	n := c.learner("late")
+	if c.awaitSize(size, n); !struck.Load() || len(n.Refusals()) == 0 {
+		t.Error("no false tail was sent and refused, so this shows nothing")
+	}
+}
