@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,18 +88,23 @@ func paymentsOf(command ledger.Command) (_ []ledger.Transfer, known bool) {
 	return nil, false
 }
 
-// forEach does some reads side by side, each with its own patience.
-func (f *forecast) forEach(ctx context.Context, count int, read func(context.Context, int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+// patient is a client or a reader.
+type patient interface {
+	WithPatience(context.Context, time.Duration) (context.Context, context.CancelFunc)
+}
+
+// readEach does some reads side by side, each with its own patience.
+func readEach(ctx context.Context, reader patient, patience time.Duration, count int, read func(context.Context, int) error) error {
+	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
-	for i := 0; i < count && ctx.Err() == nil; i++ {
+	for i := 0; i < count && reading.Err() == nil; i++ {
 		group.Go(func() error {
-			ctx, cancel := f.reader.WithPatience(ctx, f.patience)
+			ctx, cancel := reader.WithPatience(reading, patience)
 			defer cancel()
 			return read(ctx, i)
 		})
 	}
-	return group.Wait()
+	return cmp.Or(group.Wait(), ctx.Err())
 }
 
 func (f *forecast) readAccounts(ctx context.Context) error {
@@ -112,7 +118,7 @@ func (f *forecast) readAccounts(ctx context.Context) error {
 	slices.Sort(f.numbers)
 	f.numbers = slices.Compact(f.numbers)
 	f.accounts = make([]standing, len(f.numbers))
-	return errors.Join(f.forEach(ctx, len(f.numbers), func(ctx context.Context, i int) error {
+	return readEach(ctx, f.reader, f.patience, len(f.numbers), func(ctx context.Context, i int) error {
 		switch a, err := f.reader.Balance(ctx, f.numbers[i], f.fresh); {
 		case errors.Is(err, client.ErrNotFound):
 			f.accounts[i].refusal = ledger.NoAccount
@@ -127,23 +133,24 @@ func (f *forecast) readAccounts(ctx context.Context) error {
 			f.accounts[i] = standing{limited: !a.Issuing, funds: add(a.Balance-a.Held, a.Credit)}
 		}
 		return nil
-	}), ctx.Err())
+	})
 }
 
 // findBooked marks the lines whose references are booked already, since a run passes over those.
 func (f *forecast) findBooked(ctx context.Context) ([]bool, error) {
 	booked := make([]bool, f.file.Len())
-	return booked, errors.Join(f.forEach(ctx, len(booked), func(ctx context.Context, place int) error {
+	return booked, readEach(ctx, f.reader, f.patience, len(booked), func(ctx context.Context, place int) error {
 		_, reference := ledger.Unwrap(f.file.Line(place).Command())
 		_, err := f.reader.FindReference(ctx, "", reference, f.fresh)
 		if booked[place] = err == nil || errors.Is(err, client.ErrForgotten); booked[place] || errors.Is(err, client.ErrNotFound) {
 			return nil
 		}
 		return err
-	}), ctx.Err())
+	})
 }
 
 // walk plays the file's lines in order. A line that would be refused moves nothing, as in the ledger.
+// While booked is nil, any line may have been paid and its money spent, so no line counts on an earlier one's.
 func (f *forecast) walk(booked []bool) (problems []Problem) {
 	accounts, judgeFunds := slices.Clone(f.accounts), true
 	for place := range f.file.Len() {
@@ -157,7 +164,7 @@ func (f *forecast) walk(booked []bool) (problems []Problem) {
 		}
 		payments, known := paymentsOf(command)
 		_, held := command.(ledger.Hold)
-		if code, detail := f.pay(accounts, payments, held, judgeFunds); code != ledger.OK {
+		if code, detail := f.pay(accounts, payments, !held && booked != nil, judgeFunds); code != ledger.OK {
 			problems = append(problems, Problem{line.Row, code, detail})
 		}
 		judgeFunds = judgeFunds && known
@@ -174,8 +181,8 @@ func (f *forecast) open(accounts []standing, open ledger.Open) {
 	}
 }
 
-// pay books one command's payments together or not at all, on each account's net change. A hold pays its payee nothing yet.
-func (f *forecast) pay(accounts []standing, payments []ledger.Transfer, held, judgeFunds bool) (_ ledger.Code, detail string) {
+// pay books one command's payments together or not at all, on each account's net change. Unless credits is set, no account gains.
+func (f *forecast) pay(accounts []standing, payments []ledger.Transfer, credits, judgeFunds bool) (_ ledger.Code, detail string) {
 	changes := map[int]int64{}
 	var payers []int
 	for _, p := range payments {
@@ -187,9 +194,7 @@ func (f *forecast) pay(accounts []standing, payments []ledger.Transfer, held, ju
 			}
 		}
 		payers, changes[from] = append(payers, from), add(changes[from], -p.Amount)
-		if !held {
-			changes[to] = add(changes[to], p.Amount)
-		}
+		changes[to] = add(changes[to], p.Amount)
 	}
 	for _, i := range payers {
 		if a := accounts[i]; judgeFunds && a.limited && changes[i] < 0 && add(a.funds, changes[i]) < 0 {
@@ -197,7 +202,9 @@ func (f *forecast) pay(accounts []standing, payments []ledger.Transfer, held, ju
 		}
 	}
 	for i, change := range changes {
-		accounts[i].funds = add(accounts[i].funds, change)
+		if change < 0 || credits {
+			accounts[i].funds = add(accounts[i].funds, change)
+		}
 	}
 	return ledger.OK, ""
 }

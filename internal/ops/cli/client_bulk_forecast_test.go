@@ -35,3 +35,13 @@ func TestADryRunNamesTheLinesThatARunThenRefuses(t *testing.T) {
 	s.MustRun(send...)
 	s.MustFail(9, send, "all its lines are paid")
 }
+
+func TestADryRunDoesNotCountOnFundsThatAPaidLineBroughtAndThatAreSpent(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	send := []string{"bulk", s.writePayable("pay", transferLine(1, 2, 50)+transferLine(2, 3, 50)), "--batch", "may"}
+	s.MustFail(4, send, "1 booked", "1 refused")
+	s.MustRun("open", "3")
+	s.MustRun("transfer", "2", "1", "1")
+	s.MustFail(4, append(send, "--dry-run"), "line 2: overdraft: account 2 would have 49 to spend")
+}
