@@ -21,7 +21,8 @@ The price is that a command reserves no funds while it waits, and its approval m
 | Way | Answer |
 |---|---|
 | The issuer opens another issuing account, or grants a credit limit | The first draft had a rule for each account, and missed both. An issuing account's rule is now its asset's. Only the issuer sets it, or a member with an issuing account could impose an approver on everybody. |
-| A hold or a mandate from before the rule | Each has a flag that says whether it was approved. Without the flag, its post or debit is judged like any other. |
+| A hold or a mandate from before the rule, or from an earlier approver's time | Each keeps the tenure of the approver that approved it. Under any other, its post or debit is judged afresh. A mere flag [was a way around](bugs/approvers-1.md). |
+| A file that is saved again without its leading zeros | A line does not wait beside its other spelling, or [both could be approved](bugs/approvers-2.md). |
 | A mandate for an accomplice | Its limit is judged. An approved one then needs no more approvals, or no netting cycle could debit two members that have different approvers. |
 | The approver debits under an older mandate | It is refused, since one name would be both. |
 | An approval that is long on its way, while the command is rejected and sent again | It names the entry of the wait. |

@@ -161,6 +161,23 @@ func TestWhatWasApprovedAsAHoldOrAMandateNeedsNoSecondApproval(t *testing.T) {
 	b.has(10, 20, 0)
 }
 
+func TestANewApproverIsNotBoundByWhatTheLastOneApproved(t *testing.T) {
+	b := newGuardedBank(t, nil)
+	post := ledger.Post{Hold: ledger.HoldID{Reference: "H"}, Amount: 20}
+	b.want(ledger.OK, "bob", b.await("ann", ref("H", ledger.Hold{From: 10, To: 30, Amount: 20, Timeout: time.Hour})))
+	b.want(ledger.OK, "bob", b.await("ann", ref("M", ledger.Mandate{Account: 10, Name: "bob", Limit: 60})))
+	b.want(ledger.OK, "bob", b.await("ann", ref("lower", ledger.Approver{Account: 10, Name: "bob", Threshold: 5, Timeout: time.Hour})))
+	b.want(ledger.OK, "bob", ref("same approver", pay(10, 20, 11)))
+	b.want(ledger.OK, "bob", b.await("ann", ref("other", ledger.Approver{Account: 10, Name: "house", Threshold: 5, Timeout: time.Hour})))
+	b = b.restored()
+	b.await("bob", ref("alone", pay(10, 20, 11)))
+	b.want(ledger.NeedsApproval, "ann", post)
+	b.want(ledger.OK, "house", b.await("ann", ref("P", post)))
+	b.want(ledger.OK, "house", b.await("ann", ref("M2", ledger.Mandate{Account: 10, Name: "bob", Limit: 60})))
+	b.want(ledger.OK, "bob", ref("approved anew", pay(10, 20, 11)))
+	b.has(10, 58, 0)
+}
+
 func TestNobodyIsBothNames(t *testing.T) {
 	t.Parallel()
 	b := newBankOf(t, 6, nil)
@@ -213,6 +230,21 @@ func TestABatchsLineWaitsAndIsBookedByARunAfterItsApproval(t *testing.T) {
 	b.want(ledger.OK, "bob", ledger.Approve{Entry: b.step.Index, Submitter: "ann", Command: lines[0].(ledger.Referenced)})
 	b.start(ledger.OK, "may", 0, lines...).send(ledger.Duplicate, lines...)
 	b.has(10, 89, 0)
+}
+
+func TestALineDoesNotWaitBesideItsNumberWithOtherLeadingZeros(t *testing.T) {
+	for _, texts := range [][2]string{{"000417", "417"}, {"417", "000417"}} {
+		t.Run(texts[0], func(t *testing.T) {
+			b := newGuardedBank(t, nil)
+			first, respelt := ref(texts[0], pay(10, 30, 11)), ref(texts[1], pay(10, 30, 11))
+			b.start(ledger.OK, "may", 0, first).send(ledger.Waiting, first)
+			waiting := b.step.Index
+			b = b.restored()
+			b.start(ledger.OK, "saved again", 0, respelt).send(ledger.Overlap, respelt)
+			b.want(ledger.OK, "bob", ledger.Reject{Entry: waiting})
+			b.start(ledger.OK, "saved again", 0, respelt).send(ledger.Waiting, respelt)
+		})
+	}
 }
 
 func TestOnlySoManyCommandsOfOneOwnerWait(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	ruleThresholdAt = 8
 	ruleTimeoutAt   = 16
 	ruleApproverAt  = 24
+	ruleTenureAt    = 96
 )
 
 type rule struct {
@@ -22,6 +23,7 @@ type rule struct {
 	approver  string // empty once it is removed
 	threshold int64
 	timeout   int64
+	tenure    uint32 // counts the changes of approver, so that what one has approved does not bind the next
 }
 
 // ruleIndex is derived from the rules' rows.
@@ -69,22 +71,25 @@ func (b *book) askApprover(r *rule) Code {
 	return NeedsApproval
 }
 
-// checkDebitConsent lets a debit pass under a mandate that an approver has agreed to.
+// checkDebitConsent lets a debit pass under a mandate that the present approver has agreed to.
 func (b *book) checkDebitConsent(from *account, mandate slot, amount int64) Code {
-	if !from.issuing && !from.hasRule || b.isApprovedMandate(mandate) {
-		return OK
+	if r := b.ruleOf(from); r != nil && !b.isApprovedMandate(r, mandate) {
+		return b.checkConsent(r, amount)
 	}
-	return b.checkConsent(b.ruleOf(from), amount)
+	return OK
 }
 
-func (b *book) isApprovedMandate(mandate slot) bool {
-	return mandate != noSlot && b.mandates.Read(mandate)[mandateApprovedAt] != 0
+// approvedIn judges what a hold's or mandate's row has kept of [book.approvalOf]. The rule may be nil.
+func (r *rule) approvedIn(tenure uint32) bool { return r != nil && tenure != 0 && tenure == r.tenure }
+
+func (b *book) isApprovedMandate(r *rule, mandate slot) bool {
+	return mandate != noSlot && r.approvedIn(row(b.mandates.Read(mandate)).u32(mandateApprovedAt))
 }
 
-// approvedByte marks a hold or mandate that an account's approver has agreed to.
-func (b *book) approvedByte(a *account, mandate slot) byte {
-	if r := b.ruleOf(a); r != nil && r.approver != "" && r.approver == b.consent.given || b.isApprovedMandate(mandate) {
-		return 1
+// approvalOf gives the tenure of an account's approver if it has agreed to a new hold or mandate, and otherwise zero.
+func (b *book) approvalOf(a *account, mandate slot) uint32 {
+	if r := b.ruleOf(a); r != nil && (r.approver != "" && r.approver == b.consent.given || b.isApprovedMandate(r, mandate)) {
+		return r.tenure
 	}
 	return 0
 }
@@ -118,7 +123,10 @@ func (b *book) setApprover(submitter string, c Approver) Code {
 		row(b.rules.Write(at)).setSlot(ruleAccountAt, a.at)
 	}
 	r := row(b.rules.Write(at))
-	clear(r[ruleThresholdAt:])
+	if r.text(ruleApproverAt, MaxName) != c.Name {
+		r.increment(ruleTenureAt)
+	}
+	clear(r[ruleThresholdAt:ruleTenureAt])
 	r.setI64(ruleThresholdAt, c.Threshold)
 	r.setI64(ruleTimeoutAt, c.Timeout.Milliseconds())
 	r.setText(ruleApproverAt, c.Name)
@@ -133,7 +141,7 @@ func (b *book) indexRule(at slot, r row) {
 		b.rulesBySlot = append(b.rulesBySlot, new(rule))
 	}
 	own := b.rulesBySlot[at]
-	*own = rule{at, r.text(ruleApproverAt, MaxName), r.i64(ruleThresholdAt), r.i64(ruleTimeoutAt)}
+	*own = rule{at, r.text(ruleApproverAt, MaxName), r.i64(ruleThresholdAt), r.i64(ruleTimeoutAt), r.u32(ruleTenureAt)}
 	if a := b.account(r.slot(ruleAccountAt)); a.issuing {
 		b.assetRules[a.asset] = own
 	} else {

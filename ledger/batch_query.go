@@ -61,6 +61,14 @@ type BatchStanding struct {
 // StandingQuery is a [BatchQuery] with a longer answer. It needs version 5.
 func StandingQuery(batch string, file Digest) []byte { return batchQuery(queryStanding, batch, file) }
 
+// WaitedQuery asks whether a line of one of the caller's batches has ever been [Waiting]. The answer is a bool. It needs version 6.
+// The approval of such a line books its reference, and the batch counts it only when a later run meets it.
+func WaitedQuery(batch string) []byte {
+	w := newQuery(queryWaited)
+	w.Text(batch)
+	return w
+}
+
 // BookedLine is a line that a batch has booked: its [LineName], and the entry that holds its [RunLine].
 type BookedLine struct {
 	Name  Digest

@@ -45,7 +45,7 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		r.setI64(mandateLeftAt, m.Limit)
 		r.setSlot(mandateAccountAt, a.at)
 		r.setText(mandateNameAt, m.Name)
-		r[mandateApprovedAt] = b.approvedByte(&a, noSlot)
+		r.setU32(mandateApprovedAt, b.approvalOf(&a, noSlot))
 		b.mandateSlots[key] = at
 		b.count(b.name(submitter), boundMandates, 1)
 		if b.version >= 4 {

@@ -26,7 +26,7 @@ func isNumber(text string) bool {
 	return text != "" && len(text) <= maxPadded && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
 }
 
-// notePadding follows the booking of a reference.
+// notePadding follows the booking of a reference, or the start of its wait.
 func (b *book) notePadding(n *name, text string) {
 	if bit := uint64(1) << len(text); Unpadded(text) != text && b.payer(n).u64(payerPaddedAt)&bit == 0 {
 		r := b.writePayer(n)
@@ -69,7 +69,7 @@ func (b *book) otherSpellings(s *references.Search, n *name, text string, line C
 	return found
 }
 
-// refuseRespelt stops a line whose number is booked with other leading zeros, whatever it pays and whatever is waived. It needs version 6.
+// refuseRespelt stops a line whose number is booked, or waits, with other leading zeros, whatever it pays and whatever is waived. It needs version 6.
 func (b *book) refuseRespelt(n *name, line Command) (result Result) {
 	if b.version < 6 {
 		return result
@@ -77,6 +77,13 @@ func (b *book) refuseRespelt(n *name, line Command) (result Result) {
 	_, reference := Unwrap(line)
 	for _, s := range b.otherSpellings(&b.runs.search, n, reference.Text, line) {
 		result.Code, result.Entry = Overlap, max(result.Entry, s.entry)
+	}
+	if n.waiting > 0 {
+		for twin := range spellings(reference.Text, b.payer(n).u64(payerPaddedAt)) {
+			if w := b.waitsByKey[b.referenceKey(n.text, twin)]; w != nil {
+				result.Code, result.Entry = Overlap, max(result.Entry, w.deadline.of)
+			}
+		}
 	}
 	if result.Code == OK {
 		return result

@@ -38,7 +38,7 @@ type waitIndex struct {
 }
 
 // beginWait follows a command that got [NeedsApproval]. It keeps that code if no one approver could book it.
-func (b *book) beginWait(submitter string, key Digest, contents uint64, refusal Result) Result {
+func (b *book) beginWait(submitter, text string, key Digest, contents uint64, refusal Result) Result {
 	wanted, n := b.consent.wanted, b.namesByText[submitter]
 	switch {
 	case b.consent.cannotWait || wanted.approver == submitter:
@@ -55,6 +55,7 @@ func (b *book) beginWait(submitter string, key Digest, contents uint64, refusal 
 	r.setSlot(waitSenderAt, b.name(submitter).at)
 	r.setSlot(waitRuleAt, wanted.at)
 	b.indexWait(at, r)
+	b.notePadding(b.name(submitter), text)
 	return Result{Code: Waiting, Entry: b.step.Index}
 }
 

@@ -130,7 +130,7 @@ func (a *app) batchUnpaidCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "unpaid FILE --batch NAME",
 		Short: "List the lines that a batch has not paid, as a file",
-		Long: `Print the lines of FILE that its batch has not booked, as they stand there and with their own control total.
+		Long: `Print the lines of FILE that neither its batch nor an approver has booked, as they stand there and with their own control total.
 Correct them, and pay them with tally bulk under a new name. FILE and its flags are as the batch last had them.`,
 		Example: "  tally batch unpaid suppliers.csv --batch suppliers-2027-01-05 --output rest.csv",
 		Args:    cobra.ExactArgs(1),

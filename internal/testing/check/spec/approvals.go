@@ -2,6 +2,7 @@ package spec
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tally/internal/testing/check/record"
@@ -106,9 +107,20 @@ func (l *Ledger) setApprover(c Command) Code {
 		return code
 	}
 	r := cmp.Or(l.rules[subject(a)], new(rule))
+	if r.approver != c.Name {
+		l.forgetApprovals(subject(a))
+	}
 	*r, l.rules[subject(a)] = rule{c.Name, c.Amount, c.Number, append(r.everyone, c.Name)}, r
 	l.move(c.Account, 0, 0)
 	return OK
+}
+
+// forgetApprovals leaves a rule's holds and mandates as if nobody had approved them.
+func (l *Ledger) forgetApprovals(of ruled) {
+	for _, h := range l.standing {
+		h.approved = h.approved && subject(l.now(h.From)) != of
+	}
+	maps.DeleteFunc(l.approvedMandates, func(g grant, _ bool) bool { return subject(l.now(g.account)) == of })
 }
 
 func (l *Ledger) waitUnder(name, text string) *wait {
