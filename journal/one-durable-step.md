@@ -94,8 +94,8 @@ A ticket took 0.3 at p50 and a call 0.35, and each took 3.4 at p99: that is thre
 | check | result |
 |---|---|
 | Tickets and overlapping calls: 1,550 fresh seeds of the two notarised models | No failure |
-| With names: 2,900 of those, 1,600 with far more second lives of followers, and 600 without notaries | No failure, with over 700 second batches journaled under one number |
-| Planted bugs | All new ones are caught. Two were missed at first: one test let the leader return before it demanded receipts, and kept a branch in an outbox; and no seed had a second life meet its first's batch only in a fetched block |
+| With names: 4,700 of those, 1,600 with far more second lives of followers, and 600 without notaries | No failure, with over 700 second batches journaled under one number |
+| Planted bugs | All of R1, R2 and R16 are caught. Three new ones were missed at first, and now have scripted tests. In 4,000 seeds no second life was granted two proposals at once; one test let the leader return before it demanded receipts, and kept a branch in an outbox; and no seed had a second life meet its first's batch only in a fetched block |
 | The prototype: 25,000 seeds of `notarised-sitting` and 40,000 of `notarised-any` | No fork or stall. One veto was [wrongly called false](bugs/sim-veto.md) |
 
 A quarter of the notarised seeds now begin before rules 6, and their voters learn of the switch one by one.

@@ -17,21 +17,24 @@ func TestOnlyOneLifeOfALeaderGetsATicket(t *testing.T) {
 	m, idle := s.machines[s.report(a).Leader], s.report(a).Certified
 	s.runUntil(s.now+time.Second, func() bool { return s.report(a).Certified != idle })
 	s.pass(20 * ms)
-	proposes := func(id byte) bool {
-		core, run := m.clone().core, must(verify.NewRun(verify.Entry{ID: verify.NewID(s.trueTime(), [10]byte{id}), Kind: verify.KindOpaque}))
-		core.Submit(m.clock(), consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
-		out := core.Flush(m.clock())
-		if out.Sync {
-			t.Error("a draft waits for a sync")
+	proposes := func(ids ...byte) bool {
+		core, now, out := m.clone().core, m.clock(), consensus.Output{}
+		for _, id := range ids {
+			now.Mono += 2 * ms
+			run := must(verify.NewRun(verify.Entry{ID: verify.NewID(s.trueTime(), [10]byte{id}), Kind: verify.KindOpaque}))
+			core.Submit(now, consensus.NewBatch(run, consensus.ChecksumOf(run.Bytes())))
+			if out = core.Flush(now); out.Sync {
+				t.Error("a draft waits for a sync")
+			}
 		}
-		core.Granted(m.clock(), m.notary.tickets.Grant(*out.Ticket, s.rand.Uint64))
-		return slices.ContainsFunc(core.Flush(m.clock()).Messages, func(e consensus.Envelope) bool {
+		core.Granted(now, m.notary.tickets.Grant(*out.Ticket, s.rand.Uint64))
+		return slices.ContainsFunc(core.Flush(now).Messages, func(e consensus.Envelope) bool {
 			_, leads := consensus.Bare(e.Message).(consensus.Lead)
 			return leads
 		})
 	}
-	if got := []bool{proposes(1), proposes(1), proposes(2)}; !slices.Equal(got, []bool{true, true, false}) {
-		t.Errorf("a proposal, the same again, and another leave: %v", got)
+	if got := []bool{proposes(1), proposes(1), proposes(2), proposes(2, 3)}; !slices.Equal(got, []bool{true, true, false, false}) {
+		t.Errorf("a proposal, the same again, another, and two others leave: %v", got)
 	}
 	if m.notary.restart(); proposes(2) {
 		t.Error("it proposes once its notary has forgotten the lane")
