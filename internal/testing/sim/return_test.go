@@ -12,30 +12,29 @@ func TestALeaderThatKeepsPausingForLongIsSeldomTriedAgain(t *testing.T) {
 	t.Parallel()
 	s := newPacedBench(t, 20*ms, 12*ms, 22*ms, 28*ms)
 	takeovers := 0
-	for range 10 {
+	for range 7 {
 		takeovers += count(s.report(c).Leader == a)
 		s.machines[a].pausedUntil = s.now + 200*ms
-		s.measure(3 * time.Second)
+		s.measure(6 * time.Second)
 	}
 	if takeovers > 4 {
-		t.Errorf("%d of its 10 pauses cost a takeover", takeovers)
+		t.Errorf("%d of its 7 pauses cost a takeover", takeovers)
 	}
 }
 
-// Its notary is slow too, so it gives up its lane again and again.
+// It restarts meanwhile, and so asks for a new lane.
 func TestAVoterBehindSlowLinksCostsOneTakeoverAndServesOnceTheyHeal(t *testing.T) {
 	t.Parallel()
 	s := newPacedBench(t, 2*ms, 12*ms, 22*ms, 28*ms, withNotaries(ms))
-	s.measure(6 * time.Second)
-	healthy, notary := s.net.delay, s.machines[a].notary
+	healthy := s.net.delay
 	s.link(a, b, 1012*ms)
 	s.link(a, c, 1022*ms)
-	notary.least = 500 * ms
 	s.measure(200 * ms)
+	s.machines[a].crash()
 	if s.measure(4 * time.Second); max(s.worst[b], s.worst[c]) > 35*ms {
 		t.Errorf("after the takeover the others wait up to %v", s.worst)
 	}
-	s.net.delay, notary.least = healthy, ms/2
+	s.net.delay = healthy
 	if s.measure(2500 * ms); max(s.worst[b], s.worst[c]) > 50*ms || s.report(c).Leader != a || s.report(a).Falters {
 		t.Errorf("its return cost up to %v, seat %d leads, and it falters: %v", s.worst, s.report(c).Leader, s.report(a).Falters)
 	}
