@@ -63,14 +63,18 @@ We then cut 26 s of that scenario into slices of 20 ms, at 20,000 commands/s on 
 
 | finding | change | effect |
 |---|---|---|
-| The long gap of the slow leader came 2 s after the takeover. Its notary is slow too, so it gave up its lane every 3 s, and each admission stops the log for a round trip of the quorum. That took the slowest commands to 72 to 148 ms. | A leader puts off admitting a slow or trailing voter for up to 5 s. | Simulated, the others' slowest command meanwhile went from 63 to 31 ms. |
+| The slow leader's notary is slow too, so it gave up its lane every 3 s, and each admission stops the log for a round trip of the quorum. That took the slowest commands to 72 ms. | A leader puts off admitting a slow or trailing voter for up to 5 s. | Simulated, the others' slowest command meanwhile went from 63 to 31 ms. |
 | The slow links passed for a faltering host, whose clients then stayed away for seconds after they had healed. | A link that stays slow adds nothing to a voter's delay. | Simulated, it leads again within 2.5 s. |
-| A leader that paused for 200 ms every few seconds got the lead back after each takeover. | A seat that fails within 8 s of leading waits 0.5 s longer, and four times that after each relapse. | Simulated, at most 4 takeovers in 10 pauses. |
+| A leader that paused for 200 ms every few seconds got the lead back after each takeover. | A seat that fails within 8 s of leading waits 0.5 s longer, and four times that after each relapse. | Simulated, 7 pauses 6 s apart cost at most 4 takeovers, and cost 7 before. |
 | The failed leader's clients noticed after about 60 ms, and missed the new leader's first cut. They also took no detour until a voter named that leader. | The successor tells its idle streams as it hedges, and clients take the detour at once. | That region's median in the first 20 ms went from 90 to 102 ms to 77 to 87. |
 
 With all four, p99.9 went from 126 to 81 ms, and no gap passed 45. The lead had not yet returned at the third fault of that run, which so hit b.
 
-**Why p99.9 had risen from 96 ms in the sixth release to 119 to 135.** One thousandth of that run is 55 ms of its traffic. The stall of the slow leader's admission held more than that over 100 ms, and the release had none that long in the one run that we compared. We did not find why it was longer than the 28 ms that the simulator shows. It has not come back since.
+A calm run of the whole scenario on 32 cores then had a p99 of 48 ms, and gaps of 41 and 28 at the kill and the pause. But the slow leader still had a gap of 57 and a p99 of 96, so the admission was a wrong guess for that.
+
+**Why p99.9 had risen from 96 ms in the sixth release to 119 to 135.** A log of every hedge showed it. While a was slow, c hedged against the new leader b, and lost. We infer a hiccup of b: the simulator does the same after one of 25 ms.
+A voter does not hedge while the third is silent, but a slow third is heard. Its answers come too late, so each contested slot took four trips between b and c, and everybody waited for about 110 ms. That is more than a thousandth of the run.
+The release waited for 18 ms of silence and not 13.5, which is probably why it met this less often. Now a voter waits out 50 ms of the leader's silence while the third is slow or behind. The whole scenario was not timed again.
 
 ## What is left
 - The run's p99 is no longer set by the takeovers. It comes from the 2 s in which a returning voter starts and catches up on the same processors, and from the 36 ms that the median takes while the central voter is out.

@@ -23,18 +23,20 @@ A start used to keep at most 16,384 of its journal's certificates, and now keeps
 ## Figures
 One machine, twelve shared cores, 20,000 commands/s, and one run each, so these are indications. Voter b was made to apply 11,000 entries a second, and voter a was killed at 13 s for 7 s.
 
-| | before | after |
-|---|---|---|
-| the longest gap | 7,681 ms, until a was back | 588 ms |
-| receipts a second while a was away | 0 | 16,100 to 20,700 |
-| p99 in those seconds | none saved | 80 to 221 ms, and 941 in the last |
+| | before | the larger queue | and slower polling |
+|---|---|---|---|
+| the longest gap, ms | 7,681, until a was back | 588 | 134 |
+| p99 in each second while a was away, ms | none saved | 80 to 941 | 69 to 112 |
+| commands refused | 4,581 | 15,653 | 0 |
+
+With the larger queue alone, half of voter c's processor time went to `ProveResult`. Results were 10 s late, and each command that waited for its confirmation polled every 50 ms. The Go client now doubles that pause, up to a second.
 
 ## A spare that only just keeps up
 Each voter and spare measures the share of its time that applying needs, at the log's own pace. `tally replace` refuses a spare that needs over half, and half as much again as the busiest voter.
 It seats any spare if the outgoing voter does not vote. A trial, in which the spare is held back and must catch up, would measure the same and delay each swap by half a second.
 
 ## Not solved
-- **Results are confirmed no sooner than the second voter applies.** In that run they were 10 s old while a was away. Voter c's CPU rose to three times its peers' and its latency with it, and 15,653 commands were refused around a's return. We did not find out on what it spent that.
+- **Results are confirmed no sooner than the second voter applies.** In that run they were 10 s old while a was away.
 - **A voter that has missed messages still needs the feed,** and so must first apply all that waits. Its peers withhold their lanes once it is half a second behind them in voting.
 - **A restored voter still copies the log before it votes.** On separate machines one fetched two million entries in 21 s, at the 100 MB/s of its link, and spent half of that waiting for its sources. It voted 50 ms after it was level. To vote sooner it would have to sign on top of a gap, with just the ids from it.
   That seems safe, since it is no worse than not voting. But a start, the notary's reach, the vetoes and a successor all take a journal to continue its log, and each would need a new argument.

@@ -70,3 +70,17 @@ func TestHedgesThatFindNoQuorumOpenNoFurtherSlots(t *testing.T) {
 		t.Errorf("%d more hedges went from slot %d to %d", s.report(b).Hedges-hedges, end, opened())
 	}
 }
+
+// The hedge would need the leader's own answers, and its slots would hold up the log for four trips.
+func TestALeadersHiccupBringsNoHedgeWhileTheThirdVoterIsSlow(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, 2*ms, 12*ms, 22*ms, 28*ms)
+	s.link(a, b, 1012*ms)
+	s.link(a, c, 1022*ms)
+	s.measure(1500 * ms)
+	hedges := s.report(c).Hedges
+	s.machines[b].pausedUntil = s.now + 25*ms
+	if s.measure(500 * ms); s.report(c).Hedges != hedges || max(s.worst[b], s.worst[c]) > 60*ms {
+		t.Errorf("there were %d hedges, and latencies of %v", s.report(c).Hedges-hedges, s.worst)
+	}
+}
