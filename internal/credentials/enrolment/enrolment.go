@@ -107,35 +107,48 @@ const (
 	// A node whose log is further behind than lagging asks for the logged trust, once in laggingPause.
 	lagging, laggingPause = 3 * time.Second, 5 * time.Second
 	// Hundreds of learners may lag together, and would stay behind for their handshakes. So one that passes on nothing far
-	// beyond its own log asks about once in pauseEach for each learner, or as often as a client.
+	// beyond what it knows asks about once in pauseEach for each learner, or as often as a client.
 	pauseEach = 75 * time.Millisecond
 )
 
-// isTimeToAsk spreads a herd's calls, with a chance in each round.
-func (s *Service) isTimeToAsk(round time.Duration) bool {
-	logTime := s.Replica.View().Time
-	if time.Since(time.UnixMilli(logTime)) <= lagging {
-		return false
-	}
-	var pause time.Duration
+// herdPause is the mean time between one learner's calls, or zero if the learners are too few to matter.
+func (s *Service) herdPause() (pause time.Duration) {
 	for range s.Replica.Facts().Of(verify.FactRoster) {
 		pause = min(enrol.RefreshEvery, pause+pauseEach)
 	}
-	ahead := s.SealedTime != nil && s.SealedTime()-logTime > lagging.Milliseconds()
-	return (ahead || pause <= laggingPause || rand.N(pause) < round) && s.credentials.ClaimRefresh(laggingPause)
+	if pause <= laggingPause {
+		return 0
+	}
+	return pause
 }
 
 // keepAheadOfTheLog gives a node that is behind the revocations at the end of the log. It may be relaying that end already.
 func (s *Service) keepAheadOfTheLog(ctx context.Context) {
+	var knownTo int64 // when the last call began that a voter answered
 	for wait.Sleep(ctx, lagging/2+rand.N(lagging/2)) {
-		if s.isTimeToAsk(lagging * 3 / 4) {
-			asking, cancel := context.WithTimeout(ctx, laggingPause)
-			var others sync.WaitGroup
-			others.Go(func() { s.Keeper.AskNeighbours(asking) })
-			_ = s.Keeper.Refresh(ctx) // other alarms say why no voter answers
-			others.Wait()
-			cancel()
+		logTime, began := s.Replica.View().Time, time.Now()
+		if began.Sub(time.UnixMilli(logTime)) <= lagging {
+			continue
 		}
+		pause, ahead := s.herdPause(), s.SealedTime != nil && s.SealedTime()-max(logTime, knownTo) > lagging.Milliseconds()
+		if pause != 0 && !ahead && rand.N(pause) > lagging*3/4 || !s.credentials.ClaimRefresh(laggingPause) {
+			continue
+		}
+		headStart := min(pause, laggingPause) // the voters', in a herd
+		asking, cancel := context.WithTimeout(ctx, headStart+laggingPause)
+		var others sync.WaitGroup
+		others.Go(func() {
+			if wait.Sleep(asking, headStart) {
+				s.Keeper.AskNeighbours(asking)
+			}
+		})
+		if s.Keeper.Refresh(ctx) == nil { // Other alarms say why no voter answers.
+			if knownTo = began.UnixMilli(); pause != 0 {
+				cancel()
+			}
+		}
+		others.Wait()
+		cancel()
 	}
 }
 

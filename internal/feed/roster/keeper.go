@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"tally/internal/feed/stripe"
 )
 
 const (
@@ -176,7 +178,7 @@ type Plan struct {
 func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 	k.plannedAt = now
 	p := planner{Keeper: k, now: now, taken: map[forestPlace]bool{}}
-	listed, absent := map[string]bool{}, 0
+	listed, absent, far := map[string]bool{}, 0, 0
 	for _, m := range r.Members {
 		listed[m.Name], p.taken[forestPlace{m.Thin, m.Place}] = true, true
 		if m.Standing == Away {
@@ -191,10 +193,13 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 		}
 		if p.silent(m) {
 			absent++
+		} else if k.of(m.Name).strain.lag > Silence {
+			far++
 		}
 	}
 	// If most learners vanish together, the fault is more likely here, or about to pass. Moving them all twice would only add to it.
-	p.outage = 2*absent > p.present && absent > accusers
+	// Nor does a change reach a herd that is far behind, whose heads the voters would meanwhile cease to feed.
+	p.outage = 2*absent > p.present && absent > accusers || 2*(absent+far) > p.present && far > stripe.Count
 	for _, m := range k.worstFirst(r.Members) {
 		p.review(m)
 	}
@@ -205,7 +210,9 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 			delete(k.learners, name)
 		}
 	}
-	p.pack(r)
+	if !p.outage {
+		p.pack(r)
+	}
 	return p.Plan
 }
 

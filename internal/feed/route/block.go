@@ -186,7 +186,7 @@ func (l *Learner) age(now time.Duration) {
 			b.judged = true
 		}
 		needed := !l.held.covers(b.End, b.Time) && (b.Whole() || !l.appetite.muted && now-b.lastAt < outage)
-		if !b.judged || now-b.lastAt < Keep || needed {
+		if !b.judged || now-b.lastAt < l.keep() || needed {
 			return false
 		}
 		l.effects.Forget(b)

@@ -195,7 +195,7 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 	}
 	for len(f.flight) > 0 && f.flight[0].end <= applied {
 		done := f.flight[0]
-		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), max(2*lostAfter, min(mostSlack, 2*f.slowest))))
+		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), max(2*lostAfter, min(mostSlack/2, 2*f.slowest))))
 		f.usual += (min(now-done.at, flightTime) - f.usual) / 4
 		switch took := now - done.at; {
 		case done.bytes == 0:

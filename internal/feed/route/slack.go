@@ -29,3 +29,11 @@ func (s *slack) decay(now time.Duration) {
 
 // Slack is what the caller should add to its own waits.
 func (l *Learner) Slack() time.Duration { return l.slack.Duration }
+
+// keep is Keep, and longer while a light log's learners are slow to ask. A busy log's blocks would take too much memory.
+func (l *Learner) keep() time.Duration {
+	if l.appetite.sparse {
+		return Keep + 3*l.Slack()
+	}
+	return Keep
+}
