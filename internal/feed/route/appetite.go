@@ -18,11 +18,10 @@ const (
 	// The stripes come at the sealer's pace, so a learner that cannot take them so fast mutes them. It keeps only those that it
 	// relays, which then meet no queue. It fetches the log as ranges, in order and at its own pace, until it is within nearBytes.
 	nearBytes = 4 << 20
-	// It does so if it holds mostWaiting bytes that it has yet to apply, or lacks half as many before them, or has been
-	// free to apply one of them for mostDelay.
+	// It does so if it holds mostWaiting bytes that it has yet to apply, or lacks half as many before them.
 	mostWaiting = 192 << 20
 	// It also does if all its chunks have queued for relayDelay, which its children feel. With none, it waits for mostDelay,
-	// which is well short of StaleAfter.
+	// which is well short of StaleAfter. And it does if mostDelay of the log waits only to be applied.
 	relayDelay = leanBehind / 2
 	mostDelay  = 700 * time.Millisecond
 	// That must last for one to two times strainTime, which outlasts a host's pause and keeps a forest from muting all at once.
@@ -50,6 +49,7 @@ type appetite struct {
 // arrears is how far a learner is behind the stripes.
 type arrears struct {
 	waiting, missing float64       // bytes that it has yet to apply, and bytes that it lacks
+	ready            float64       // those of them that wait for nothing else
 	waited           time.Duration // since it has been free to apply the oldest
 }
 
@@ -64,6 +64,7 @@ func (l *Learner) arrears(now time.Duration) (a arrears) {
 			reached, a.waited = max(reached, b.End), max(a.waited, (now-max(b.lastAt, l.filledAt))/b.slack())
 		}
 	}
+	a.ready = l.bytesTo(reached)
 	a.missing = l.bytesTo(l.latest.End) - a.waiting
 	return a
 }
@@ -95,7 +96,7 @@ func (l *Learner) reconsider(now time.Duration) {
 }
 
 func (l *Learner) mustMute(now time.Duration, owed arrears) bool {
-	return owed.waiting > mostWaiting || owed.missing > mostWaiting/2 || l.strained(now, owed) || owed.waited > mostDelay && l.bytesTo(l.peersSize()) > 2*nearBytes
+	return owed.waiting > mostWaiting || owed.missing > mostWaiting/2 || l.strained(now, owed)
 }
 
 func (l *Learner) mayRejoin(now time.Duration, owed arrears) bool {
@@ -163,6 +164,10 @@ func (l *Learner) strained(now time.Duration, owed arrears) bool {
 		bearable = mostDelay
 	} else if owed.missing > leanGap { // Its ranges add to the delay, and on narrow links more of them would be slower than the stripes.
 		bearable = mostQueue
+	}
+	// One that takes the stripes in time, and is slow to apply them, delays no child. But their share of its time is what it lacks.
+	if unapplied := min(owed.ready, l.bytesTo(l.peersSize())); unapplied > 2*nearBytes {
+		own = max(own, bearable-mostDelay+time.Duration(unapplied/l.window.log.rate()*float64(time.Second)))
 	}
 	switch {
 	case own <= bearable || l.window.log.rate() < stripe.LightRate:

@@ -75,6 +75,15 @@ func TestALearnerThatCannotKeepUpSlowsDownAndSlowsNoOther(t *testing.T) {
 	}
 }
 
+func TestARelayThatIsSlowOnlyToApplyIsRelievedToo(t *testing.T) {
+	w := busyOnHosts(t, 8, costs{apply: 15}, func(*world) float64 { return 0 })
+	weak := w.learners[3]
+	weak.host.withhold(w.now, 0.5)
+	w.every(100*ms, func() { weak.policy.filledAt = w.now }) // as on a host whose pauses make some block late each time
+	w.run(8 * time.Second)
+	atMost(t, "the stripes that it still feeds", float64(weak.policy.served.Len()), 0)
+}
+
 // At these costs the forest needs 94% of all the time that its hosts give it, and one learner in thirty cannot keep up even as a leaf.
 func TestWeakHostsDoNotSetAForestsPace(t *testing.T) {
 	testkit.Slow(t)
