@@ -45,7 +45,7 @@ Only the range that holds the log up is asked of another peer when it is late.
 | Muting whenever all stripes queue | In a backlog on narrow links 80 of 100 muted together, and then nobody had the log. |
 | Telling one's own queue from the forest's by the parents' sizes | A weak head that holds all others up sees the same as a learner in a forest that is slow everywhere. So each learner now tells its children its delay. |
 | Muting for any gap over 16 MB | On links of 1.5 times the log, catching up took 6.3 s against 4.4. Stripes spread the load better than ranges. |
-| More parity in a backlog | With 17, 18 and 20 chunks, nine in ten were within 250 ms after about 6, 7 and 7 s, and more relays were relieved. |
+| More parity in a backlog | With 17, 18 and 20 chunks, nine in ten were within 250 ms after about 7, 8 and 8 s, and more relays were relieved. |
 | A window of 500 ms for all blocks | No gain on weak hosts, and a herd on narrow links never caught up. |
 | A higher floor for a muted learner's ranges | No gain. |
 

@@ -118,3 +118,21 @@ func TestRelievingARelayMovesOnlyOneOther(t *testing.T) {
 		t.Errorf("%d are slow, want 25", len(o.with(Slow)))
 	}
 }
+
+func TestTheRosterStandsWhileALargeHerdIsFarBehind(t *testing.T) {
+	o := newOffice(60)
+	report := func(lag time.Duration) {
+		for _, m := range o.Members {
+			o.Reported(o.now, m.Name, lag, 0)
+		}
+	}
+	report(3 * Silence)
+	o.complainOf(o.Members[10].Name, false)
+	if o.follow(Silence); len(o.with(Slow)) != 0 {
+		t.Fatal("the roster has changed, and no learner can read that")
+	}
+	report(0)
+	if o.follow(Silence); len(o.with(Slow)) != 1 {
+		t.Errorf("%v are slow once the herd is current, want one", o.with(Slow))
+	}
+}
