@@ -36,7 +36,7 @@ func TestHealthyClusterUsesOnlyTheNearestVoter(t *testing.T) {
 
 func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 	const lasts = 2 * time.Second
-	// A voter that cannot save withdraws its credit. TestLeavesAVoterThatGrantsCreditAndSavesNothing has one that does not.
+	// A voter that cannot save withdraws its credit. One that does not is trusted for longer than a change of leader takes.
 	withdraw := func(w *world) {
 		w.after(48*ms, func() { w.grant(near, 0) })
 		w.after(lasts, func() { w.grant(near, unrationed) })
@@ -48,19 +48,25 @@ func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 			v.roundTrip += time.Second
 			w.after(lasts, func() { v.roundTrip -= time.Second })
 		},
-		"slow disk": func(w *world, v *modelVoter) {
-			withdraw(w)
-			v.commit += 300 * ms
-			w.after(lasts, func() { v.commit -= 300 * ms })
-		},
-		"cut off from the other voters": func(w *world, v *modelVoter) {
-			withdraw(w)
-			v.stalledUntil = w.now.Add(lasts)
-		},
 		"refusing": func(w *world, v *modelVoter) {
 			v.unavailable = true
 			w.after(lasts, func() { v.unavailable = false })
 		},
+	}
+	longer := map[string]time.Duration{}
+	for name, fault := range map[string]func(w *world, v *modelVoter){
+		"slow disk": func(w *world, v *modelVoter) {
+			v.commit += 300 * ms
+			w.after(lasts, func() { v.commit -= 300 * ms })
+		},
+		"cut off from the other voters": func(w *world, v *modelVoter) { v.stalledUntil = w.now.Add(lasts) },
+	} {
+		faults[name] = func(w *world, v *modelVoter) {
+			withdraw(w)
+			fault(w, v)
+		}
+		silent := name + ", and it keeps its credit"
+		faults[silent], longer[silent] = fault, 50*ms
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -72,7 +78,7 @@ func TestMovesAwayFromAFailedVoterAndBack(t *testing.T) {
 					w.homes = w.homes[1:]
 				}
 				w.wantHomes(second)
-				w.wantWorstUnder(150 * ms)
+				w.wantWorstUnder(150*ms + longer[name])
 
 				w.load(perSecond, 3*time.Second)
 				w.wantHomes(second, near)
@@ -134,17 +140,22 @@ func TestLeavesAVoterThatSlowsGradually(t *testing.T) {
 
 func TestOverloadCausesNoStormAndEndsQuickly(t *testing.T) {
 	for _, longestQueue := range []time.Duration{80 * ms, 300 * ms} {
-		t.Run(longestQueue.String(), func(t *testing.T) { testOverload(t, longestQueue) })
+		t.Run(longestQueue.String(), func(t *testing.T) { testOverload(t, longestQueue, false) })
+		t.Run(longestQueue.String()+" with refusals", func(t *testing.T) { testOverload(t, longestQueue, true) })
 	}
 }
 
-func testOverload(t *testing.T, longestQueue time.Duration) {
+// testOverload has each voter grant what its queue holds: from the start, or only once it has had to refuse.
+func testOverload(t *testing.T, longestQueue time.Duration, refuses bool) {
 	t.Helper()
 	const capacity = 1000
 	w := newWorld(t)
-	w.grantAll(int(capacity * longestQueue.Seconds())) // A voter grants what its queue holds.
+	credit := int(capacity * longestQueue.Seconds())
+	if !refuses {
+		w.grantAll(credit)
+	}
 	for _, v := range w.voters {
-		v.perCommand, v.longestQueue = time.Second/capacity, longestQueue
+		v.perCommand, v.longestQueue, v.creditOnceFull = time.Second/capacity, longestQueue, &credit
 	}
 	// Other clients keep the other voters just as busy.
 	for i := range 5000 {
@@ -157,6 +168,9 @@ func testOverload(t *testing.T, longestQueue time.Duration) {
 	if saved < 5*capacity*9/10 || sent > saved*115/100 || w.router.pending > capacity {
 		t.Errorf("saved %d with %d copies and %d left waiting; want 90%% of %d, 15%% extra copies at most, and under a second's backlog",
 			saved, sent, w.router.pending, 5*capacity)
+	}
+	if refuses && w.router.resent == 0 {
+		t.Error("no command was refused")
 	}
 	w.load(capacity/2, 2*time.Second)
 	w.load(capacity/2, time.Second)

@@ -54,6 +54,7 @@ type modelVoter struct {
 	falters           bool
 	expectsNothing    bool
 	credit            *int // nil for plenty
+	creditOnceFull    *int // if set, its credit from its first refusal on
 
 	loggedAt   time.Time // of its newest copy
 	connection int
@@ -196,7 +197,7 @@ func (w *world) deliver(seat int, request *tallyv1.SubmitStreamRequest) {
 			v.broken = v.series != 0
 			reply(arrival, func() { w.router.refused(route, route.flight(sequence), ErrUnavailable, w.now) })
 		case v.broken, v.perCommand > 0 && v.busyUntil.Sub(arrival) > v.longestQueue:
-			v.broken = v.series != 0
+			v.broken, v.credit = v.series != 0, cmp.Or(v.creditOnceFull, v.credit)
 			reply(arrival, func() { w.router.refusedFull(route, route.flight(sequence), ErrFull, w.now) })
 		default:
 			v.busyUntil = later(v.busyUntil, arrival).Add(v.perCommand)

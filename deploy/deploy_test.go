@@ -78,8 +78,12 @@ func TestMetricsAreDocumentedAndAllThatIsUsedExists(t *testing.T) {
 	notarys, err := get(party.Transport(nil).HTTPClient(), "https://"+c.Notaries[0].Address+"/metrics")
 	testkit.Must(t, err)
 	for _, name := range regexp.MustCompile(`\btally_\w+`).FindAllString(read(t, "prometheus/alerts.yml")+read(t, "grafana/dashboard.json"), -1) {
-		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(slices.Concat(metrics, notarys)) {
-			t.Errorf("no voter or notary exports %s", name)
+		role, exported := "voter", metrics
+		if strings.HasPrefix(name, "tally_notary_") {
+			role, exported = "notary", notarys
+		}
+		if !regexp.MustCompile(`(?m)^` + name + `\b`).Match(exported) {
+			t.Errorf("no %s exports %s", role, name)
 		}
 	}
 	if !regexp.MustCompile(`(?m)^tally_notary_syncs_total [1-9]`).Match(notarys) {

@@ -62,7 +62,7 @@ func TestANotarisedClusterGoesOnFromEachReleasesData(t *testing.T) {
 				r := startNotarised(t, release)
 				r.stop(signal, r.processes()...)
 				for _, n := range r.processes() {
-					n.Start()
+					n.Start(testcluster.AsReleased)
 				}
 				r.settle()
 			})

@@ -29,6 +29,9 @@ func TestAMachineHasItsRecordBeforeTheNodesStop(t *testing.T) {
 		if late := time.Since(m.end); late >= 0 {
 			t.Errorf("the record is %v late", late)
 		}
+		if len(own.Failures) > 0 {
+			t.Errorf("the record has the failures %v", own.Failures)
+		}
 		if len(own.Part.Learners) != 1 || len(own.Part.Unjudged) != 1 || !strings.Contains(own.Part.Unjudged[0].Detail, "--linger") {
 			t.Errorf("the record has the learners %v and has not judged %v", own.Part.Learners, own.Part.Unjudged)
 		}
