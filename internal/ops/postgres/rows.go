@@ -74,10 +74,12 @@ func (s stretch) entryRows(yield func([]any) bool) {
 			attachment = raw
 		}
 		var approves, requester any
-		if approval, is := e.Command.(ledger.Approve); is {
-			approves, requester = number(approval.Entry), text(approval.Submitter)
-		}
 		kind, outcome, summary := describe(e)
+		if approval, is := e.Command.(ledger.Approve); is {
+			if approves = number(approval.Entry); outcome == ledger.OK.String() { // Anybody can put any name in one that is refused.
+				requester = text(approval.Submitter)
+			}
+		}
 		if deed := deeds.Of(e.Entry, e.Result); deed.Summary != "" {
 			requester, summary = text(deed.Asker), deed.Summary
 		}
