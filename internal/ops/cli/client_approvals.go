@@ -13,7 +13,9 @@ import (
 
 	"tally/client"
 	"tally/internal/api/ledgerfields"
+	"tally/internal/api/readin"
 	"tally/ledger"
+	"tally/verify"
 )
 
 // exitWaiting means that the command is saved, and has moved nothing yet.
@@ -134,7 +136,8 @@ func writeWaiting(w io.Writer, views []waitingView) {
 
 func (a *app) approveCommand() *cobra.Command {
 	f := writeFlags{forLedger: true}
-	return f.add(&cobra.Command{
+	var readIn verify.ClusterID
+	approve := f.add(&cobra.Command{
 		Use: "approve ENTRY", Short: "Book another owner's command that waits for you",
 		Long:    "Book the command that tally approvals lists under ENTRY. It keeps its memo, unless you give another.",
 		Example: "  tally approve 57 --receipt approval.json", Args: cobra.ExactArgs(1),
@@ -145,6 +148,10 @@ func (a *app) approveCommand() *cobra.Command {
 			}
 			var approval ledger.Approve
 			err = a.read(command, new(readFlags), func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
+				if history := r.Trust().History(); !readin.Shared(history, max(index, index+1), readIn) {
+					return fmt.Errorf("%w: entry %d may be another command here than where you read it. Look at it again with tally approvals, and then add --read-in %v",
+						client.ErrInvalid, index, history.Cluster())
+				}
 				found, err := r.Entry(ctx, index, fresh)
 				if errors.Is(err, client.ErrDenied) {
 					if sent, saved := savedApproval(ctx, r, f.id, index); saved { // The first try may be what has ended the wait.
@@ -167,6 +174,8 @@ func (a *app) approveCommand() *cobra.Command {
 			return a.submit(command, f, client.LedgerCommand(approval, ""))
 		},
 	})
+	addReadInFlag(approve, &readIn)
+	return approve
 }
 
 // savedApproval finds the reader's own approval of an entry under an id.

@@ -65,6 +65,32 @@ func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 	d.MustRun("return", "1", "paid", "3", "--submitter", "admin")
 }
 
+func TestTheCommandApprovesNothingByAnIndexThatALostEntryMayHaveHad(t *testing.T) {
+	t.Parallel()
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Clients: []string{"carol"}})
+	wait := func(text string, voters ...*testcluster.Node) []string {
+		issue := ledger.Referenced{Reference: ledger.Reference{Text: text}, Command: ledger.Transfer{To: 1, Amount: 7}}
+		return []string{"approve", fmt.Sprint(d.submit(client.LedgerCommand(issue, ""), voters...).Index), "--connection", d.UserDir("carol")}
+	}
+	d.MustRun("approver", "0", "carol", "--over", "5")
+	inherited := wait("inherited", d.Voters...)
+	d.Voters[0].Stop()
+	d.Voters[1].Kill()
+	d.Voters[2].Kill()
+	d.fence(d.Voters[0])
+	voters := d.planVoters("d", "e")
+	d.mustFound(d.found(voters...))
+	d.begin(d.Voters[:1], voters...)
+
+	own := wait("the successor's")
+	d.MustFail(1, own, "may be another command")
+	d.MustRun(inherited...)
+	d.MustRun(append(own, "--read-in", d.Genesis.ID().String())...)
+	if got := d.balance(d.Voters[0], d.submit(pay(1))); got != 15 {
+		t.Errorf("account 1 has %d", got)
+	}
+}
+
 // reuseAHoldsIndex loses a hold for account 2 under rules 3, and has the successor place one for account 1 at that index.
 // It also returns the index of a hold for account 2 that is inherited.
 func reuseAHoldsIndex(t *testing.T) (d *drill, kept, reused uint64) {
