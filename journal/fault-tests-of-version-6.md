@@ -3,6 +3,7 @@
 A fault test may be replaced only by one as strict. A model that wrote none of these changes checked them against 8b2565ed, in two ways.
 It read the diff behind each change that its author had listed. It then compared every function of the tests, the checker and the simulator at the two commits, and read what differed, to find what nobody had listed.
 Those are marked *unlisted*. The lab's load generator and network were left out, since they judge nothing.
+The tests of the command line, the lab and the settlement day have [verdicts of their own](testing-approvals-and-cycles.md#changed-tests).
 
 **Holds** means that the replacement is as strict. **Put back** means that it was not, and now is; the model that checked wrote those, and nobody has checked them in turn. **Narrower** means that a decision took something away for good.
 
