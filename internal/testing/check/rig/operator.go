@@ -127,7 +127,8 @@ func says(err error, words string) bool { return err != nil && strings.Contains(
 func (r *Rig) countWaiting(ctx context.Context, voters []*node) (waiting int) {
 	for _, n := range voters {
 		faults := n.shaken.Load()
-		if faults == 0 {
+		// A voter runs on while its notary loses its data, and is proven until it finds that out. So no shake would last.
+		if bereft := r.bereft.Load(); faults == 0 && (bereft == nil || !bereft.notary || bereft.place != n.place) {
 			continue
 		}
 		switch status, err := r.status(ctx, n); {
