@@ -56,3 +56,33 @@ The tests of the command line, the lab and the settlement day have [verdicts of 
 | `TestANodeInTouchAnswersEveryReadAndNeverGoesBack` | It pruned only the voters, so its late learner could copy the whole log from the first learner, and take no snapshot. | Holds, by a second model's reading. It prunes that learner too, with the same assertions. |
 | The fuzzers, on fresh inputs | A gate must draw no new inputs. | **Narrower** in CI, which replays the corpus. The hunt draws fresh ones. |
 | The conformance suite's retries and expired ids | A retry names its refusal, and an id expires only by all three voters. | Holds. No release had this suite. |
+
+## The faster main path
+
+A model that wrote none of these changes read every altered test, oracle and planted bug from cd3ab0ec on. Here **put back** was done by the change's author, and read again by that model.
+
+| Test | Why it was wrong | Verdict on its replacement |
+|---|---|---|
+| **Tickets and named batches** | | |
+| The three tests of a refused leader | Under rules 6 a batch no longer moves the notary's record, so their leader was not refused. | **Put back.** They met only a refusal at a start. The old body, in which a running voter is refused, now runs too, under the earlier rules. |
+| `TestAVoterThatGoesBackByOneBatchIsRefused` | It holds only before rules 6, and still runs there. | **Put back.** Its twin looked only at a leader's proposals. `TestASecondLifeOfAFollowerPassesNoBatchForItsFirsts` has the follower's batch. |
+| `TestALeaderThatGoesBackSendsAndJournalsNothingNew` | A batch with a name may leave, as another branch. | Holds. It is unchanged before rules 6. Under them no proposal leaves and nothing is journaled, and other tests demand that such a batch gets no place and no receipt. |
+| `TestAVoterWhoseNotaryHangsSendsItsClientsElsewhere` | That voter's batches no longer wait. | Holds. It is unchanged before rules 6. Its twin demands that the commands are placed, and that the voter refuses more after 2 s. |
+| `TestANotaryCostsAtMostTwoOfItsCallsAtEachStage` | Calls overlap. | Holds: exactly one call. Its ticket takes no time, and nothing bounds the cost before rules 6 any more. |
+| `TestAStarvedVoterCostsNoMoreThanADeadOne` | It was skipped. Its 37 ms date from when a proposal waited for nothing. | **Narrower.** That bound holds only with a ticket that takes no time. With one of 1 ms the slowest region takes up to 37.7 ms, and the bound is 38. |
+| The simulator's roll call | It took a voter that had gone back to before its permit for current: [sim-veto](bugs/sim-veto.md). | Holds. It excuses only a veto, and only for a chain that this very voter signed and then forgot. No check of the history changed. |
+| The simulator's notarised seeds, and the planted bugs | They follow the code. | Holds. Tickets are lost and reordered, a quarter of the seeds switch rules midway, and a second proposal for a slot now fails. No planted bug was dropped. |
+| `TestCutsFollowWhatWritesLoseAndNotWhatTheyTake` | It demanded that the best write is never forgotten, which was the bug. | Holds: the same cuts, with the best write repeated. |
+| **Takeovers** | | |
+| `TestOfTwoJournalsThatDifferOneLosesAndItIsNeverCertified` | A leader's undecided vote can now stand beside a joint one, and either may have been certified. | **Narrower.** For that pair a successor refuses and the operator must choose, as [its page](../docs/successor.md) says. The test demands that neither vote is dropped unasked. |
+| The takeover's three tests of time | Their bounds were for three or four trips. | Holds. All are tighter, and one that was skipped runs again. |
+| `TestAFullCommitQueueHoldsTheCoreUntilApplyingGoesOnOrFails` | The limit is an argument now. | Holds. It also demands that the queue gets that far. |
+| **Learners** | | |
+| Four tests of polling, and half of `TestFullNodesPassOnAnEntryWhoseAttachmentIsLost` | That code is gone. | Holds. The mesh has its own tests of liars, retired keys and pruned entries. |
+| `TestFarBehindNodeTriesASnapshotOnceAndThenCopies` | It copied by polling. | **Put back.** Nothing demanded the copying after a failed snapshot. The mesh's test of the same case does. |
+| `TestALearnerThatKnowsTheHandoversTakesNothingFromRetiredKeys` | Its forged block was too small to go unchecked. | Holds, with one more case: [sealed-1](bugs/sealed-1.md). |
+| The feed's simulated learner | It models processor time and exact ranges. | Holds. No bound or seed of an earlier test changed. |
+| `TestLearnersThatIgnoreSignaturesFailALie` | The calls at which it plants its bug were renamed. | Holds: the same bug, and the same assertion. |
+| **Others** | | |
+| `TestMovesAwayFromAFailedVoterAndBack`, and two more of the client's router | Their model voter granted no credit, which every supported one does. | **Narrower.** A slow or cut-off voter now withdraws its credit after 48 ms. One that does not is left after up to 181 ms, and its test allows 200, where this one allows 150. |
+| The checker's operator | It gave no resume where the runbook asks for one: [checker-resume](bugs/checker-resume.md). | The model that checked the others wrote this. CHECKED |
