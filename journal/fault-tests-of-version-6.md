@@ -77,6 +77,7 @@ A model that wrote none of these changes read every altered test, oracle and pla
 | `TestOfTwoJournalsThatDifferOneLosesAndItIsNeverCertified` | A leader's undecided vote can now stand beside a joint one, and either may have been certified. | **Narrower.** For that pair a successor refuses and the operator must choose, as [its page](../docs/successor.md) says. The test demands that neither vote is dropped unasked. |
 | The takeover's three tests of time | Their bounds were for three or four trips. | Holds. All are tighter, and one that was skipped runs again. |
 | `TestAFullCommitQueueHoldsTheCoreUntilApplyingGoesOnOrFails` | The limit is an argument now. | Holds. It also demands that the queue gets that far. |
+| Two new tests of a voter's return | They passed without their fixes. | Holds. One pauses half as often, for longer in all. The other restarts its voter, and no longer slows its notary. The bounds are the same. |
 | **Learners** | | |
 | Four tests of polling, and half of `TestFullNodesPassOnAnEntryWhoseAttachmentIsLost` | That code is gone. | Holds. The mesh has its own tests of liars, retired keys and pruned entries. |
 | `TestFarBehindNodeTriesASnapshotOnceAndThenCopies` | It copied by polling. | **Put back.** Nothing demanded the copying after a failed snapshot. The mesh's test of the same case does. |
@@ -85,4 +86,4 @@ A model that wrote none of these changes read every altered test, oracle and pla
 | `TestLearnersThatIgnoreSignaturesFailALie` | The calls at which it plants its bug were renamed. | Holds: the same bug, and the same assertion. |
 | **Others** | | |
 | `TestMovesAwayFromAFailedVoterAndBack`, and two more of the client's router | Their model voter granted no credit, which every supported one does. | **Narrower.** A slow or cut-off voter now withdraws its credit after 48 ms. One that does not is left after up to 181 ms, and its test allows 200, where this one allows 150. |
-| The checker's operator | It gave no resume where the runbook asks for one: [checker-resume](bugs/checker-resume.md). | The model that checked the others wrote this. CHECKED |
+| The checker's operator | It gave no resume where the runbook asks for one: [checker-resume](bugs/checker-resume.md). | Holds, by a second model's reading, since the first wrote it. It counts only a voter that is unproven, and a plain resume has all its earlier conditions. |
