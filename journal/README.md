@@ -246,6 +246,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
 | [testing-members](testing-members.md) | Branches, followers, the export and the other clients under faults, upgrades and rotations | |
 | [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
+| [newcomers](newcomers.md) | A model reads the concepts, follows the runbooks, and finds five changes by the code's map | |
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
 | [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |
