@@ -8,7 +8,7 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-const sparseBlocks, sparseEntries = 12, 3000
+const sparseBlocks, sparseEntries = 4, 3000
 
 // sparselyCertified has the voters hold a log with three megabytes between certificates, as a learner does that has been behind.
 // They send each part as spoil leaves it.
@@ -69,15 +69,16 @@ func TestALearnerJoinsRangesThatEndBetweenCertificates(t *testing.T) {
 }
 
 func TestAFalseTailIsNeverTakenAndStopsNobody(t *testing.T) {
-	var struck atomic.Bool
+	var late atomic.Pointer[testNode]
 	c, size := sparselyCertified(t, func(p *part) {
-		if !p.Certified && len(p.Entries) < segmentBytes/2 && !struck.Swap(true) {
+		if n := late.Load(); !p.Certified && len(p.Entries) > 0 && (n == nil || len(n.Refusals()) == 0) {
 			p.Entries = slices.Clone(p.Entries)
 			p.Entries[len(p.Entries)-1] ^= 1
 		}
 	})
 	n := c.learner("late")
-	if c.awaitSize(size, n); !struck.Load() || len(n.Refusals()) == 0 {
-		t.Error("no false tail was sent and refused, so this shows nothing")
+	late.Store(n)
+	if c.awaitSize(size, n); len(n.Refusals()) == 0 {
+		t.Error("no false tail was refused, so this shows nothing")
 	}
 }

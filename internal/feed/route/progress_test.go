@@ -138,3 +138,19 @@ func TestASlowLearnerReachesTheEndThoughBlocksEndBetweenCertificates(t *testing.
 		}
 	}
 }
+
+func TestARangeThatIsNeverAnsweredIsAskedOfAnotherThoughLaterOnesWait(t *testing.T) {
+	const certificate, size = 3000, 30_000
+	s := newStraggler(size, 100e6, 10*ms)
+	s.Step(s.now)
+	first := s.answers[0].Range
+	s.Fetched(s.now, first, 0, first.To, 1, int(first.To)*entryBytes)
+	for _, a := range s.answers[1:] { // Their peers have other certificates than the first one's, which leaves a gap.
+		s.Fetched(s.now, a.Range, certificate, size, size, (size-certificate)*entryBytes)
+	}
+	s.Step(s.now)
+	s.answers = nil // The request for that is lost.
+	if s.runUntil(size, 10*time.Second); s.held.Size < size {
+		t.Errorf("the learner still waits for it, at %d entries", s.held.Size)
+	}
+}
