@@ -165,6 +165,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
+| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | **A design,** not yet built. |
 
 ## Operating
 
