@@ -148,7 +148,8 @@ func TestARangeThatIsNeverAnsweredIsAskedOfAnotherThoughLaterOnesWait(t *testing
 	for _, a := range s.answers[1:] { // Their peers have other certificates than the first one's, which leaves a gap.
 		s.Fetched(s.now, a.Range, certificate, size, size, (size-certificate)*entryBytes)
 	}
-	s.Step(s.now)
+	s.answers = nil
+	s.runUntil(first.To, time.Second)
 	s.answers = nil // The request for that is lost.
 	if s.runUntil(size, 10*time.Second); s.held.Size < size {
 		t.Errorf("the learner still waits for it, at %d entries", s.held.Size)
