@@ -204,13 +204,15 @@ func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(
 	rollBack := copyStoppedDisks(t, all)
 	each(all, start)
 	mustSave(t, c, "pay Alice", c.Learners...)
-	for _, out := range c.Voters[:2] { // So each has signed something that the learner holds.
-		out.Kill()
-		mustSave(t, c, "pay Bob", c.Learners...)
-		out.Start()
-		out.AwaitReady()
-	}
-	each(all, (*testcluster.Node).Kill)
+	// Each voter signs something that the learner holds. A voter finds its loss in the learner's last certificate,
+	// which must be a's and c's, since b will be silent. So b does not come back to sign a later one.
+	c.Voters[0].Kill()
+	mustSave(t, c, "pay Bob", c.Learners...)
+	c.Voters[0].Start()
+	c.Voters[0].AwaitReady()
+	c.Voters[1].Kill()
+	mustSave(t, c, "pay Bob", c.Learners...)
+	each(slices.Concat([]*testcluster.Node{c.Voters[0], c.Voters[2]}, c.Notaries), (*testcluster.Node).Kill)
 	rollBack()
 	forget(t, c)
 	each(slices.DeleteFunc(slices.Clone(all), func(n *testcluster.Node) bool { return n == late }), start)
