@@ -29,19 +29,22 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | file | about | since then |
 |---|---|---|
 | [slow-steps](slow-steps.md) | Why a slow decision takes one trip a step, and not a round trip | |
-| [cut-interval](cut-interval.md) | When the leader cuts | |
-| [failover](failover.md) | Where a failover's milliseconds went | |
+| [cut-interval](cut-interval.md) | When the leader cuts, and how soon that follows a strained host | |
+| [failover](failover.md) | Where a failover's milliseconds went | **In part replaced.** A takeover now takes [two trips](a-takeover-in-two-trips.md). |
 | [shorter-faults](shorter-faults.md) | What still lengthened a failover, a stall and a swap | |
 | [a-stalled-connection](a-stalled-connection.md) | Why one stalled connection does not move the lead | |
 | [a-fault-that-moves](a-fault-that-moves.md) | Spare connections, against a fault that follows the leader | **In part replaced.** They are now the fallback from [UDP](link-parity.md). |
 | [checksums](checksums.md) | Guarding a command against flipped bits | |
 | [boots-and-keys](boots-and-keys.md) | Lanes' boots, keeping a key, and what counts as lost | |
 | [the-lent-id-window](the-lent-id-window.md) | The ids that a voter borrows with a snapshot | |
-| [cheaper-cuts](cheaper-cuts.md) | Making a cut cheaper, and what that did not gain | |
-| [run-to-completion](run-to-completion.md) | The waits on a vote's way | |
+| [cheaper-cuts](cheaper-cuts.md) | Making a cut cheaper, and what that did not gain | **In part replaced.** The interval is now [twice](cut-interval.md#following-the-strain-sooner) what a write loses, and not half. |
+| [run-to-completion](run-to-completion.md) | The waits on a vote's way, with [a patch not taken](run-to-completion.no-head.patch) | |
 | [a-votes-way-to-the-disk](a-votes-way-to-the-disk.md) | A vote's way to the disk | **In part left out** of [the merge](the-merge.md). |
-| [a-voter-that-falters](a-voter-that-falters.md) | A voter that falters | |
-| [three-trips-and-jitter](three-trips-and-jitter.md) | A takeover in three trips, and timeouts that follow jitter | **In part left out** of [the merge](the-merge.md). |
+| [a-voter-that-falters](a-voter-that-falters.md) | A voter that falters, with [a patch not taken](a-voter-that-falters.all-to-the-leader.patch) | |
+| [three-trips-and-jitter](three-trips-and-jitter.md) | A takeover in three trips, and timeouts that follow jitter | **In part left out** of [the merge](the-merge.md). A takeover now takes [two trips](a-takeover-in-two-trips.md). |
+| [a-takeover-in-two-trips](a-takeover-in-two-trips.md) | The followers' joint proposal, and what else a failover cost | |
+| [one-durable-step](one-durable-step.md) | Tickets and named batches, so that a receipt waits for one sync and one call to a notary | |
+| [voting-before-applying](voting-before-applying.md) | A voter votes while its applying lags | |
 | [a-larger-id-window](a-larger-id-window.md) | A larger id window, and a quicker start | |
 | [paced-time](paced-time.md) | Why entries are dated by running time, and not by two clocks | |
 
@@ -50,9 +53,10 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | file | about | since then |
 |---|---|---|
 | [no-second-history](no-second-history.md) | Permits: why a power cut waits for an operator | **In part replaced.** With [notaries](notaries.md) it does not. |
-| [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | **In part replaced.** Notaries are required, and [hold a lease](a-notary-that-was-away.md). |
+| [notaries](notaries.md) | An outside record of each vote: its rules, its price, and the unattended start | **In part replaced.** Notaries are required, [hold a lease](a-notary-that-was-away.md), and [grant tickets](one-durable-step.md). |
 | [running-a-notary](running-a-notary.md) | A notary's process: its files, how its voter finds it, and its credentials | |
-| [a-notary-that-was-away](a-notary-that-was-away.md) | A notary's lease, and why notaries are required | |
+| [a-notary-that-was-away](a-notary-that-was-away.md) | A notary's lease, and why notaries are required | **In part replaced.** New clusters [on loopback](fewer-modes.md) have them too. |
+| [a-reboot-while-a-site-is-down](a-reboot-while-a-site-is-down.md) | Why two voters cannot go on after it, with [the patch that forks](a-reboot-while-a-site-is-down.two-assured.patch) | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |
@@ -86,7 +90,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [full-links-and-disks](full-links-and-disks.md) | Using what a full link or disk can carry | |
 | [single-calls](single-calls.md) | The cost of one call over gRPC and JSON | |
 | [sharing-a-node](sharing-a-node.md) | Budgets by name, so that no caller hurts the rest | |
-| [admission-by-rate](admission-by-rate.md) | A window that is guarded by the log's rate | |
+| [admission-by-rate](admission-by-rate.md) | A window that is guarded by the log's rate, with [a patch not taken](admission-by-rate.probing.patch) | |
 | [a-slow-spell-that-stays](a-slow-spell-that-stays.md) | A slow spell that stays | |
 | [a-commands-way-in-and-out](a-commands-way-in-and-out.md) | A command's way from its client to the lane, and back | |
 | [crowds](crowds.md) | Crowds that connect, and crowds that lack time | |
@@ -100,9 +104,11 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | file | about | since then |
 |---|---|---|
 | [a-striped-feed](a-striped-feed.md) | Sealed Reed-Solomon stripes | |
+| [weak-hosts](weak-hosts.md) | Why learners on weak hosts slowed all others, with [a patch that lost](weak-hosts.moves.patch) | |
+| [a-herd-that-backs-off](a-herd-that-backs-off.md) | What 400 starved learners dial | |
 | [congestion-in-the-feed](congestion-in-the-feed.md) | What collapsed on narrow and lossy links | |
 | [pacing-the-feed](pacing-the-feed.md) | One paced rate for a relay's connections | |
-| [feeding-old-learners](feeding-old-learners.md) | The top of the old tree, kept for upgrades | |
+| [feeding-old-learners](feeding-old-learners.md) | The top of the old tree, kept for upgrades | **Removed,** since nodes [serve only this cluster version and the last](fewer-modes.md). |
 | [relay-trees](relay-trees.md) | One relay tree, or stripes | **Replaced** by [stripes](a-striped-feed.md). |
 | [relay-repair](relay-repair.md) | How the tree noticed and repaired a fault | **Replaced** by [stripes](a-striped-feed.md). |
 | [bridging-a-stall](bridging-a-stall.md) | A standby connection past a late parent | **Replaced** by [stripes](a-striped-feed.md). |
@@ -166,6 +172,8 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
 | [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | **A design,** not yet built. |
+| [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |
+| [settlement-cycles](settlement-cycles.md) | Netting a range of the log, proving it, and settling it once | |
 
 ## Operating
 
@@ -177,7 +185,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [status-page](status-page.md) | Who serves it | |
 | [defaults-reviewed](defaults-reviewed.md) | Defaults that a review found unsafe | |
 | [surroundings](surroundings.md) | Balancers, supervisors and accidents of hosts | **In part left out** of [the merge](the-merge.md). |
-| [fewer-modes](fewer-modes.md) | One way to start, two cluster versions, and the flags of `tally resume` | |
+| [fewer-modes](fewer-modes.md) | One way to start, two cluster versions, and the flags of `tally resume`, with [a patch that failed](fewer-modes-always-rest.patch) | |
 | [stages](stages.md) | Timing a command by stage | |
 
 ## Speed and size
@@ -187,12 +195,14 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [where-the-time-goes](where-the-time-goes.md) | The main job with 400 learners, beside its limits: who waited, and for what | |
 | [baseline](baseline.md) | The first commit that did the main job | |
 | [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
-| [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 are gone. |
+| [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 went, and [came back](what-a-voter-costs.md) for nodes only. |
 | [hand-offs](hand-offs.md) | Fewer changes of thread in a voter | **In part replaced.** A plain lock and Go's timer are back. |
 | [two-hashes-at-a-time](two-hashes-at-a-time.md) | SHA-256 in pairs | **Replaced** by the standard library again, and then by [sixteen at a time](sixteen-hashes-at-a-time.md). |
 | [second-round-of-speed](second-round-of-speed.md) | Which gains held up in alternating runs | |
 | [where-the-milliseconds-go](where-the-milliseconds-go.md) | One command's stages on real packets, and the gains that were taken back | |
 | [what-a-learner-costs](what-a-learner-costs.md) | A learner's CPU, and the goroutine that applies | |
+| [a-cheaper-learner](a-cheaper-learner.md) | A learner's roofline and profile, and reading one's own write sooner | |
+| [what-a-voter-costs](what-a-voter-costs.md) | A voter's profile at 40,000 commands/s, with [the options that lost](what-a-voter-costs.lost.patch) | |
 | [kestrel-on-poor-links](kestrel-on-poor-links.md) | 8, 43 and 400 learners on VMs as they came, beside the last release | |
 | [striped-feed-on-vms](striped-feed-on-vms.md) | Up to 326 learners, with stripes and UDP links | |
 | [pool-runs](pool-runs.md) | Up to 1,000 machines, with the relay tree; the reports are in [pool/](pool) | |
@@ -215,6 +225,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-million-seeds](a-million-seeds.md) | The 53 seeds that failed, how each cause was proved, and the fixes | |
 | [lab-network](lab-network.md) | Delaying streams | |
 | [packet-lab](packet-lab.md) | Losing real packets | |
+| [a-fair-lab](a-fair-lab.md) | Comparing like with like, and judging a run in part, with [a patch for far clients](a-fair-lab.far-clients.patch) | |
 | [lab-power-cuts](lab-power-cuts.md) | Cutting the power to a real process | |
 | [judging-a-run](judging-a-run.md) | Checking every answer of a long run | |
 | [overlapping-faults](overlapping-faults.md) | What those scenarios found | |
@@ -246,6 +257,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [testing-clients](testing-clients.md) | Testing the clients for Java, Python and Node | |
 | [testing-audit-queries](testing-audit-queries.md) | Testing postings, lists of accounts and the export | |
 | [testing-members](testing-members.md) | Branches, followers, the export and the other clients under faults, upgrades and rotations | |
+| [testing-approvals-and-cycles](testing-approvals-and-cycles.md) | Trying approvals, cycles and old clusters' upgrades, and whether their changed tests are as strict | |
 | [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
 | [newcomers](newcomers.md) | A model reads the concepts, follows the runbooks, and finds five changes by the code's map | |
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |

@@ -38,7 +38,7 @@ Shipping each learner's answers to one judge would save the replays, but we esti
 
 ## Holds with no nft
 The lab sends its table, set, chain and rule over netlink. A blackhole route is not silent, and a rule left behind by a killed lab would cut a machine off for good, so the table is owned by its socket.
-The helpers that make the lab's veths already encode netlink, so no library was added.
+The functions that make the lab's veths already encode netlink, so no library was added.
 
 ## Descriptors
 3,600 clients had once used up 20,000. Through a kill, a pause, a slow link and an isolation at 15,000/s, the lab now peaked at 11,528, from 10,885 at rest, and held 89 once the clients were closed.
