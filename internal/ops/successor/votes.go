@@ -25,7 +25,8 @@ func (e *recoveredLog) takeVotes(stretches []*held) error {
 	for _, h := range standing {
 		if !best.continues(h.end(), h.Root) {
 			return fmt.Errorf("%w that may have receipts: %s and %s voted for different ones after the first %d, and neither knows which won. "+
-				"Leave out the file that lacks the root of the clients' latest receipt. The wrong choice drops saved entries, so then check the users' receipts from there on",
+				"Leave out the file that lacks the root of the clients' latest receipt. If you cannot tell, keep the file of the voter that lost no data, "+
+				"since any other choice can drop saved entries that it held. Then check the users' receipts from there on",
 				ErrWouldDrop, best.name, h.name, e.proved)
 		}
 	}
