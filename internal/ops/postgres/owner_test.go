@@ -103,7 +103,7 @@ func (o office) wantAlicesPart(schema string) {
 	o.wantWhole(schema, o.alice)
 	const hers = ` FROM %[1]s.postings p JOIN %[1]s.entries e USING (entry, time) JOIN tally.accounts a USING (account, asset) WHERE owner = 'alice' `
 	for _, query := range []string{
-		`SELECT entry, time, account, sum(amount), balance, held` + hers + `GROUP BY 1, 2, 3, 5, 6`,
+		`SELECT entry, time, account, sum(p.amount), balance, held` + hers + `GROUP BY 1, 2, 3, 5, 6`,
 		`SELECT p::text, e::text` + hers + `AND kind NOT IN ('hidden', 'facts') AND (kind, submitter, '%[1]s') <> ('legs', 'bob', 'tally')`,
 	} {
 		o.want(fmt.Sprintf(`(%s EXCEPT %s) UNION ALL (%[2]s EXCEPT %[1]s) LIMIT 5`, fmt.Sprintf(query, "tally"), fmt.Sprintf(query, schema)), "[]")
