@@ -166,6 +166,9 @@ func TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo(t *testing.T) {
 			d.mustFound(found, "--without-attachments")
 			d.begin([]*testcluster.Node{a, thin}, voters...)
 			d.mustKeep(payment, index, 76, append(voters, a, thin)...)
+			for _, n := range append(voters, a) {
+				n.AwaitReady() // One that has just replayed its log to match a state hash answers reads before it votes again.
+			}
 			d.MustRun("upgrade", "finish")
 			d.mustServeThin(payment, index, a, thin, voters[0])
 		})
