@@ -59,7 +59,7 @@ The tests of the command line, the lab and the settlement day have [verdicts of 
 
 ## The faster main path
 
-A model that wrote none of these changes read every altered test, oracle and planted bug from cd3ab0ec on. Here **put back** was done by the change's author, and read again by that model.
+A model that wrote none of these changes read every test, oracle and planted bug that they altered, from cd3ab0ec on. [Another](testing-approvals-and-cycles.md) read those of the ledger, the client and the commands. Here **put back** was done by the change's author, and read again by that model.
 
 | Test | Why it was wrong | Verdict on its replacement |
 |---|---|---|
@@ -82,8 +82,10 @@ A model that wrote none of these changes read every altered test, oracle and pla
 | Four tests of polling, and half of `TestFullNodesPassOnAnEntryWhoseAttachmentIsLost` | That code is gone. | Holds. The mesh has its own tests of liars, retired keys and pruned entries. |
 | `TestFarBehindNodeTriesASnapshotOnceAndThenCopies` | It copied by polling. | **Put back.** Nothing demanded the copying after a failed snapshot. The mesh's test of the same case does. |
 | `TestALearnerThatKnowsTheHandoversTakesNothingFromRetiredKeys` | Its forged block was too small to go unchecked. | Holds, with one more case: [sealed-1](bugs/sealed-1.md). |
+| `TestAFalseTailIsNeverTakenAndStopsNobody` | Its one false tail might never be used. | Holds. It spoils every tail until one is refused, and still demands that refusal and the whole log. Its log is a third as long. |
 | The feed's simulated learner | It models processor time and exact ranges. | Holds. No bound or seed of an earlier test changed. |
 | `TestLearnersThatIgnoreSignaturesFailALie` | The calls at which it plants its bug were renamed. | Holds: the same bug, and the same assertion. |
 | **Others** | | |
-| `TestMovesAwayFromAFailedVoterAndBack`, and two more of the client's router | Their model voter granted no credit, which every supported one does. | **Narrower.** A slow or cut-off voter now withdraws its credit after 48 ms. One that does not is left after up to 181 ms, and its test allows 200, where this one allows 150. |
+| `TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite` | It awaited an alarm that needs a's and c's signatures on the learner's last certificate, which b sometimes signed. | Holds: the same losses and assertions. When b has signed it, that alarm does not come while b is silent, and no test has that case now. |
+| `TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo`, and the test of an owner's export | One finished the upgrade before its voters voted again. The other's column had become ambiguous. | Holds. No assertion changed. |
 | The checker's operator | It gave no resume where the runbook asks for one: [checker-resume](bugs/checker-resume.md). | Holds, by a second model's reading, since the first wrote it. It counts only a voter that is unproven, and a plain resume has all its earlier conditions. |
