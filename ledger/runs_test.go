@@ -429,3 +429,15 @@ func TestNoSearchReturnsAPaymentWhoseReturnsAreForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturnThatHasWaitedForApprovalFindsItsPaymentOnDisk(t *testing.T) {
+	t.Parallel()
+	h, bill := newHostedBank(t, 6, smallRuns), ref("A", pay(10, 20, 5))
+	h.step.IDTime = h.step.Time
+	h.want(ledger.OK, "bob", ledger.Approver{Account: 20, Name: "ann", Threshold: 1, Timeout: 24 * time.Hour})
+	h.want(ledger.OK, "ann", bill)
+	h.flood("ann")
+	back := ref("B", ledger.Return{Payment: ledger.Payment{Submitter: "ann", Reference: bill.Reference, From: 10, To: 20, Amount: 5}, Amount: 5})
+	entry := h.searched(ledger.Waiting, "bob", back).Entry
+	h.searched(ledger.OK, "ann", ledger.Approve{Entry: entry, Submitter: "bob", Command: back})
+}

@@ -9,7 +9,7 @@ import (
 func TestTheVotersKnowWhichCommandsNeedASearch(t *testing.T) {
 	t.Parallel()
 	for op := range 256 {
-		if want := op == opReferenced || op == opRunLine || op == opReturn || op == opRetry; references.Concerns([]byte{secondEncoding, byte(op)}) != want {
+		if want := op == opReferenced || op == opRunLine || op == opReturn || op == opRetry || op == opApprove; references.Concerns([]byte{secondEncoding, byte(op)}) != want {
 			t.Errorf("whether operation %d concerns the runs is not %v", op, want)
 		}
 	}

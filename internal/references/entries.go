@@ -112,6 +112,7 @@ const (
 	encoding                          = 2
 	opReferenced, opRunLine, opReturn = 14, 18, 8
 	opRetry, opInAssets               = 23, 24
+	opApprove                         = 29
 )
 
 // Concerns is a quick test of whether a command's result may depend on any run, sealed or not.
@@ -123,7 +124,7 @@ func Concerns(command []byte) bool {
 	if op == opInAssets && len(command) > 2 {
 		op = command[2]
 	}
-	return op == opReferenced || op == opRunLine || op == opReturn || op == opRetry
+	return op == opReferenced || op == opRunLine || op == opReturn || op == opRetry || op == opApprove
 }
 
 // Claim is the command of a [verify.KindRun] entry: its seat has a run with this root on its disk.
