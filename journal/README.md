@@ -193,6 +193,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | file | about | since then |
 |---|---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job with 400 learners, beside its limits: who waited, and for what | |
+| [forty-learners](forty-learners.md) | Forty learners, tickets, and UDP against TCP on separate machines | |
 | [baseline](baseline.md) | The first commit that did the main job | |
 | [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
 | [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 went, and [came back](what-a-voter-costs.md) for nodes only. |

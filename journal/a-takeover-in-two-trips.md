@@ -74,7 +74,9 @@ A calm run of the whole scenario on 32 cores then had a p99 of 48 ms, and gaps o
 
 **Why p99.9 had risen from 96 ms in the sixth release to 119 to 135.** A log of every hedge showed it. While a was slow, c hedged against the new leader b, and lost. We infer a hiccup of b: the simulator does the same after one of 25 ms.
 A voter does not hedge while the third is silent, but a slow third is heard. Its answers come too late, so each contested slot took four trips between b and c, and everybody waited for about 110 ms. That is more than a thousandth of the run.
-The release waited for 18 ms of silence and not 13.5, which is probably why it met this less often. Now a voter waits out 50 ms of the leader's silence while the third is slow or behind. The whole scenario was not timed again.
+The release waited for 18 ms of silence and not 13.5, which is probably why it met this less often. Now a voter waits out 50 ms of the leader's silence while the third is slow or behind.
+
+With all changes from dc8fadfd to 1b5a5aee, p99 went from 125, 91 and 55 ms to 90, 67 and 46, in turn. The host withheld 9 to 15% in the first two pairs. In the calm pair p99.9 went from 114 to 81, and the gaps at the kill and the pause from 60 and 59 to 21 and 26. **The slow leader still left a gap of 67 ms,** so the hedge was not its only cause.
 
 ## What is left
 - The run's p99 is no longer set by the takeovers. It comes from the 2 s in which a returning voter starts and catches up on the same processors, and from the 36 ms that the median takes while the central voter is out.

@@ -291,3 +291,120 @@ With ten million accounts and no added delay, in three runs at ff843ae (quiet, i
 | the switch to the ledger's second rules stops a node for | 0.65 and 1.4 s |
 
 With 100 million accounts at 2,000 commands/s, a voter on three cores of a busy VM took 15 s from a kill to voting. Latency while all voters write such snapshots has not been measured on a quiet machine.
+
+## Before tickets
+These are of 6ba7bc74, whose batches and proposals each waited for a sync and the notary, and of a lab that relayed the notaries' calls.
+
+Each cell gives three runs in order, on a VM with no other work, with notaries, eight learners and data in memory. `steady` and `failover` ran at 6ba7bc74, and "voter b down" and the last row at 54147acc. `steady`'s confirmed results and reads are of 250cf4db.
+In turn with those runs, the last release had a p99 of 52.0, 44.7 and 45.5 in `steady`, and 55.3, 53.5 and 57.7 in `failover`. There its p99.9 was better: 95 to 98, against 119 to 135.
+"Voter b down" is `steady` with that voter killed for 28 of its 30 s. Every command was saved.
+Batches and proposals wait for the notary too, which [adds](bugs/sim-1.md) about 5 ms at p50 and 7 at p99 in `steady`, and **takes `failover` past 50 ms**. The figures of other commits lack that.
+
+| | `steady` | voter b down | `failover` |
+|---|---|---|---|
+| a receipt, p50 | 26.3, 24.9, 26.6 | 37.1, 28.9, 29.4 | 36.0, 35.4, 35.3 |
+| a receipt, p99 | 45.7, 42.2, 45.2 | 52.9, 41.5, 42.2 | 55.0, 59.3, 54.6 |
+| the longest gap between receipts | 40, 19, 20 | 15, 24, 16 | 62, 85, 72 |
+| the further wait for a confirmed result, p99 | 16.7, 16.5, 16.4 | 30.5, 25.9, 25.9 | 32.6, 32.3, 32.3 |
+| reading one's own write, proved, p99 | 79.7, 75.2, 85.3 | 103, 68.8, 70.6 | 99.3, 94.2, 88.3 |
+| any read, p99 | 33.4, 34.5, 33.7 | | 37.1, 34.5, 34.8 |
+| voter a's cores; its memory | 2.5; 1.1 GB | | |
+
+## Against the second release and the peers
+
+    go run -C bench . -work /dev/shm -patience 12s -cores 5 -length 10s -measures steady,clean-wan,lossy-wan,lossier-wan
+    go run -C bench . -work /dev/shm -patience 12s -cores 7 -clients 3 -hold 10s -measures peak -rate 150000,200000,300000
+    go run -C bench . -work /dev/shm -patience 12s -cores 7 -clients 3 -hold 6s -measures flood
+
+At 87bd13b, the systems took turns for three rounds on one VM, on real packets of 1,500 bytes, with processors set apart for each node and **data in memory**, so a sync costs nothing.
+**Loads were short:** 10 s after a warm-up of 2 s, and 6 s for the flood, which offers 450,000/s. `lossy-wan` loses 0.1% of packets and `lossier-wan` 1%.
+Tally has 300 clients, but three for the rates and the flood, as the peers have. It has eight learners in `steady`, two in the `wan` scenarios and one for the rates.
+The baseline is the product of the second release, 536a348, under today's packet lab (`-baseline`). "Never" means that the figure fell on a command that was not saved.
+
+**The VM had no other work, but its host was busy for the first round and half of the second.** Those trials count, so they set the medians of `steady` and `clean-wan`.
+
+| median (worst) | Tally | Tally's baseline | etcd | NATS JetStream | hashicorp/raft | Dragonboat |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady: p50, ms | 35.9 (46.9) | 24.4 (26.2) | 28.2 (34.2) | not run | 28.5 (28.5) | 27.6 (29.4) |
+| steady: p99, ms | 77.0 (302) | 43.4 (49.3) | 41.0 (60.5) | not run | 41.7 (41.7) | 39.0 (45.2) |
+| steady: p99 in a, ms | 67.6 (398) | 37.2 (41.6) | 19.1 (38.5) | not run | 26.1 (26.3) | 16.7 (23.4) |
+| steady: p99 in b, ms | 78.0 (169) | 36.8 (42.9) | 32.1 (55.3) | not run | 38.5 (39.2) | 29.7 (37.6) |
+| steady: p99 in c, ms | 83.5 (165) | 46.5 (53.6) | 42.1 (65.2) | not run | 48.3 (48.8) | 39.7 (47.4) |
+| steady: p99.9, ms | 96.5 (458) | 52.3 (59.1) | 43.3 (69.6) | not run | 57.2 (57.3) | 40.7 (50.0) |
+| steady: CPU s per 100,000 | 13.8 (16.9) | 12.0 (12.4) | 10.0 (10.8) | not run | 2.5 (2.5) | 8.2 (9.3) |
+| clean-wan: p99, ms | 41.5 (57.0) | not run | not run | not run | not run | not run |
+| lossy-wan: p99, ms | 28.1 (55.2) | never (never) | not run | 215 (260) | not run | 321 (321) |
+| lossier-wan: p99, ms | 27.9 (75.4) | not run | not run | 295 (323) | not run | not run |
+| flood: saved a second | 328,647 (218,366) | not run | not run | not run | 170,439 (170,439) | 448,215 (447,952) |
+| highest rate with p99 under 50 ms | 200,000 (200,000) | not run | not run | not run | 150,000 (150,000) | 300,000 (300,000) |
+
+Each cell has three trials. These come from cb0ab09, on another VM and before some fixes to the lab: hashicorp/raft, NATS at 1% loss, and the baseline and Dragonboat under loss.
+Of them, the last two and hashicorp/raft's rates and flood are single trials. Tally was offered 150,000 and 200,000/s, and Dragonboat 300,000.
+`-measures= -out ../docs/comparison` makes the table and the plot again from [the trials](../docs/comparison/trials.csv).
+
+| `steady`: p99 in a / b / c | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| CPU seconds for which the VM waited for its host, in about three minutes | 962 | 430 | 16 |
+| Tally | 398 / 169 / 165 | 67.6 / 78.0 / 83.5 | 19.3 / 20.3 / 30.1 |
+| Tally with three clients | 87.2 / 106 / 90.0 | 24.5 / 26.4 / 36.1 | 18.4 / 19.8 / 29.4 |
+| the baseline | 41.6 / 42.9 / 53.6 | 37.2 / 36.8 / 46.5 | 19.0 / 18.9 / 32.3 |
+| etcd | 38.5 / 55.3 / 65.2 | 19.1 / 32.1 / 42.1 | 17.4 / 30.1 / 40.0 |
+| Dragonboat | 23.4 / 37.6 / 47.4 | 16.7 / 29.7 / 39.7 | 15.8 / 28.7 / 38.6 |
+
+- **On a busy host Tally was slower than the baseline and the peers, and missed 50 ms.** The wait was not measured for each trial, so how much of that is Tally's own is not known.
+  On the calm host it was level with the baseline, 8 to 10 ms ahead of etcd and Dragonboat in b and c, and 2 to 4 behind them in a.
+- **Under loss Tally's median p99 is a seventh and a tenth of NATS's**, the best peer there, and it saved every command. In the first second p99 was at most 33 in rounds 2 and 3, and 146 and 686 in round 1.
+  The baseline saved 12% of the commands. The peers' p99 comes from one stall, which fits BBR's probe every ten seconds; in NATS's median second it was about 70 and 100.
+- **Tally uses more CPU.** With three clients it took 12.2, 15.2 and 14.6 CPU seconds for 100,000 commands, state hashes included. etcd took 7.4, 10.8 and 10.0.
+- **Tally held 200,000/s in all three trials,** with a p99 of 34 to 35. At 150,000/s p99 was 32 and 38, but in round 1 it saved only 72% of the commands.
+- **Dragonboat carries more.** It saved all of the flood, with a p99 of 44 (52), so its limit was not found.
+
+![p99 against the offered rate](../docs/comparison/rate.svg)
+
+| Peer | Setting ([how they were chosen](peer-settings.md)) |
+|---|---|
+| etcd 3.7.5 | each 1 ms of commands in one put, sent to the leader; backend commit every 10 ms |
+| NATS JetStream 2.15.3 | each 5 ms in one message; three replicas, `sync_interval: always` |
+| hashicorp/raft 1.8.0 | each 4 ms in one entry; raft-wal, no state machine |
+| Dragonboat 4 | each 1 ms in one entry; one shard, the Tan log, no state machine |
+
+The peers sync every write, lead from a, and get large TCP buffers, with CUBIC without loss and BBR with it. They run without TLS, learners, reads or signed receipts,
+and each region's clients share one batch and one connection.
+
+## Faults and overload
+
+`tally-lab run scenarios/NAME.json --dir /dev/shm --voter-cores 5`, at 67bb8d0, on a VM with no other work but a busy host. Each figure in a cell is one run.
+[The journal](final-figures.md#faults-and-overload) has the runs of slightly earlier builds, some of them far worse.
+
+| Scenario | p99 | Slowest | Notes |
+|---|---|---|---|
+| `failover` | 42.6 | 144 | longest gap 75.8 |
+| `failover` with 0.1% loss | 42.7 | 272 | longest gap 83.1 |
+| `stalled-path` | 28.2, 28.8 | 42.9, 47.0 | the lab itself sent up to 12 and 15.5 late |
+| `stalled-path` cut to 15 s, in the three rounds above (87bd13b) | 47.5, 28.2, 28.2 | 91.4, 39.9, 35.6 | the lab sent up to 31, 2.7 and 2.2 late |
+| `region-returns`, regions a / c | 41.7 / 37.5, 41.7 / 34.4 | | all saved |
+| `crowd-grey` | 55.9, 57.1 | 113, 114 | |
+
+These ran at 12d7176 with `--voter-cores 3`, on 18 cores of a VM that **had other work** (load average over 200).
+
+| Scenario | Result |
+|---|---|
+| `capped-links` | saves 31,600, 31,800 and 31,900/s, which is 91 to 92% of the 34,600 computed from the cap. In the second that starts 1 s after the overload, p99 is 28, 27 and 29 |
+| `capped-disks` | saves 23,100, 23,500 and 22,700/s, which is 83 to 85% of the 27,500 that the cap would allow the log alone. In that second, p99 is 35, 156 and 31 |
+| `mixed-lossy`; `mixed-lopsided` | p99 42.5; 40.1 |
+| `mixed-tight` | p99 2,070, and 58 commands unsaved: the second fault comes while the first voter is still catching up |
+| `crowd-grey` | p99 121, with the lab up to 51 late |
+| 200 commands/s, with 300 ms added to every sync (at cd71fa2) | all saved; p99 616, longest gap 303 |
+
+These were last run at cb0ab09, once each, with `--voter-cores 5` on a VM that had other work.
+
+| Scenario | p99 | Slowest | Notes |
+|---|---|---|---|
+| `steady`, voters on one disk | 28.4 | 59 | p99 in a / b / c: 19.5 / 19.5 / 29.7. Staleness p99 38 |
+| `clumped-loss`, cut to 15 s | 26.4 | 46 | p99 30.1 in a later run of 8 s, its first second included |
+| `heavy-clumped-loss`, cut to 15 s | 29.9 | 49 | |
+| `burst-on-doubling` | 34.8 | 40 | |
+| `bursts`, of 10,000 | 48.7 | 68 | |
+
+A VM's one disk slows after 12 to 16 GiB of writes, so a long or fast run with all nodes on it measures that disk.
+An idle voter takes 6.2 to 6.5% of a core on a VM of its own, and 6.5 to 7.1% on a busy one.

@@ -99,3 +99,9 @@ A ticket took 0.3 at p50 and a call 0.35, and each took 3.4 at p99: that is thre
 | The prototype: 25,000 seeds of `notarised-sitting` and 40,000 of `notarised-any` | No fork or stall. One veto was [wrongly called false](bugs/sim-veto.md) |
 
 A quarter of the notarised seeds now begin before rules 6, and their voters learn of the switch one by one.
+
+## On a quiet machine
+Three runs in turn on 32 cores, before and after tickets with overlapping calls (83f0b0b3, 787fd7bf). With 1 ms added to each sync, p99 was 57, 61 and 53 ms, and then 43, 41 and 56; the host withheld 14% in the last.
+In memory no gain showed: p50 was 28.5, 26.5 and 21.5, and then 23.4, 24.2 and 25.9. Named batches were not timed alone there.
+All changes from dc8fadfd to 7d4faa47 together took `steady` from 22.2 / 39.3, 20.3 / 36.3 and 24.7 / 43.3 to 18.3 / 33.2, 18.6 / 34.0 and 20.3 / 35.5.
+[Separate machines](forty-learners.md#tickets-and-udp-against-tcp) have a series too.
