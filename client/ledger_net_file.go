@@ -20,7 +20,7 @@ import (
 )
 
 // A cycle's file has a question and the nodes' answers, and states no result: whoever checks it works that out again.
-// docs/ledger-formats.md describes it.
+// spec/ledger-formats.md describes it.
 const (
 	cycleMagic = "tally cycle 1\n"
 

@@ -8,7 +8,7 @@ two silent notaries return, the third seat is away, and the log goes on. That ru
 
 ## The rule
 
-It is R18 in [the protocol](../docs/protocol.md#leases). A notary holds a lease of 60 s, which its voter's calls renew. Without one it releases no vote until both other seats have answered.
+It is R18 in [the protocol](../spec/protocol.md#leases). A notary holds a lease of 60 s, which its voter's calls renew. Without one it releases no vote until both other seats have answered.
 A resume outlasts the lease, keeps one notary, and warns that one first.
 
 A model's prototype had the lapse and the roll call in 114 lines. It passed the expected failure, also with paused notaries, and all 63 notary tests. Its earlier drafts stopped the log:

@@ -9,7 +9,7 @@ Each run has three voters, four full learners, a thin one and a branch, all real
 They send every kind of ledger command but the closing of a batch, in bursts and with a few very busy accounts. Every call is recorded with its times and answer.
 At the end all processes are killed and restarted, and each voter and learner must serve its whole log.
 
-The judge then compares each answer with that log. It checks certificates from the genesis file, and replays the log in a ledger that was written from [the docs](../docs/ledger-formats.md). It shares no code with the product.
+The judge then compares each answer with that log. It checks certificates from the genesis file, and replays the log in a ledger that was written from [the docs](../spec/ledger-formats.md). It shares no code with the product.
 
 | run | cluster | faults |
 |---|---|---|

@@ -3,7 +3,7 @@
 These are the measurements up to 5d0f4bcf. [Performance](../docs/performance.md) has the present ones.
 
 Times are in ms. The lab adds round trips of 12 (a-b), 22 (a-c) and 28 (b-c), so the floor for a receipt in a / b / c is 12 / 12 / 22. The load is 40,000 commands/s of 1 KB
-unless stated; [lab-checks.md](../docs/lab-checks.md) defines it. Tally runs with TLS, synced writes and verified receipts. The lab's clients are one process. They **share one check of each
+unless stated; [lab-checks.md](../contributing/lab-checks.md) defines it. Tally runs with TLS, synced writes and verified receipts. The lab's clients are one process. They **share one check of each
 certificate's signatures, and the hashes that their proofs have in common**; each proof is still checked against its root. Figures are from 32-core AMD EPYC VMs unless stated.
 No run on this page gave a wrong answer. [The journal](final-figures.md) has the trials behind it.
 

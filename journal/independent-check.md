@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The lab and the simulator both lean on `verify`, and the lab on `client`, so a mistake there could pass for agreement.
-[`tally-check`](../docs/checker.md) was written from the design, the README and `docs/`, apart from the code that it checks.
+[`tally-check`](../contributing/checker.md) was written from the design, the README and `docs/`, apart from the code that it checks.
 Tests have the names here that they had then. Some have since gone with the relay tree or been replaced: see [the changed fault tests](changed-fault-tests.md).
 
 ## The approach
@@ -49,7 +49,7 @@ stays small. The price is that nothing here ages for longer than about a minute.
 | Giving way on a disk, or to a busy machine, costs only time | storage.md, learners.md | P1, P3 and the recovery, with every cluster's nodes sharing one disk's turns while some are paused. The page cache was never near its limit, so that rule is left to `internal/store`. |
 | A stream that floods leaves room for others | `internal/api` | Not here: the load never fills a voter. Read, and left to `TestStreamsThatFloodLeaveRoomForOthers`. |
 
-[docs/checker.md](../docs/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
+[contributing/checker.md](../contributing/checker.md#what-it-leaves-to-the-others) lists what it cannot check.
 
 ## Does it catch anything?
 

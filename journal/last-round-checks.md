@@ -47,6 +47,6 @@ Its Go clients also ended calls up to 17 s after their contexts. The recorder wa
 
 ## The reference ledger since 9bca2f6
 
-A second model, which did not write them, read the changes to `internal/testing/check/spec` against docs/ledger-formats.md. Each is behind version 3,
+A second model, which did not write them, read the changes to `internal/testing/check/spec` against spec/ledger-formats.md. Each is behind version 3,
 and still gives exactly one result for each entry. Under version 2 it matched 9bca2f6 in the three schedules above.
 It had one gap: it took the version from the log, so a cluster that stayed on version 2 would have passed. The judge now demands version 3 at the end.

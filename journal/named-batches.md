@@ -15,7 +15,7 @@ A prototype and a model clerk, who kills runs, edits files and pays some lines b
 | Batches without comparing other payments | 2,191 |
 | Identity, chain, turn and comparison | 0 |
 
-So version 4 has those four rules. It departs from the prototype in the ways below. [The docs](../docs/ledger-formats.md#batches) have the rules.
+So version 4 has those four rules. It departs from the prototype in the ways below. [The docs](../spec/ledger-formats.md#batches) have the rules.
 
 ## A list, and no row to look up
 

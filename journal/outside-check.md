@@ -2,7 +2,7 @@
 
 The feed, the links, admission, recovery and the ledger were all rewritten for one release. [The first outside check](independent-check.md) knew none of
 that. It had no packets, so the voters' UDP links never ran under it. Its ledger had two commands, its clusters were young, and it never lost two voters.
-So [`tally-check`](../docs/checker.md) was extended from the README and `docs/` alone, without reading the product's ledger or verifier.
+So [`tally-check`](../contributing/checker.md) was extended from the README and `docs/` alone, without reading the product's ledger or verifier.
 
 ## What is promised, and what checks it
 

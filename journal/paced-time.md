@@ -12,7 +12,7 @@ A test on real processes showed a post refused as `no_hold`, and dated 59 minute
 | Ask the notaries' clocks, or an operator | Not built. More clocks only move the bound, and a wait for a person stops holds from ending after every outage. |
 | **Let log time leap, and log another time for the entries** | Chosen. An entry's date was already a fact that a voter logs, so no stored format changes. |
 
-A model made a prototype of the last. [The protocol](../docs/protocol.md#the-paced-time) has the rules.
+A model made a prototype of the last. [The protocol](../spec/protocol.md#the-paced-time) has the rules.
 
 ## What the prototype had wrong
 - **It ran fast.** Each voter took a peer's time if that was ahead, and both read whole milliseconds. Two cores that exchanged statuses every 0.5 ms gained 2 s in 1 s. It would soon have been ahead of any leap. A peer's time now counts as 1 ms less.

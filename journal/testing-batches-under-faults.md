@@ -7,7 +7,7 @@ No line was paid twice, and every file that the command called finished was paid
 
 ## What the checker does
 
-Its reference ledger has the three operations of batches, and the noted payments with their forgetting. It was written from [the formats](../docs/ledger-formats.md), and matched the product but for one thing:
+Its reference ledger has the three operations of batches, and the noted payments with their forgetting. It was written from [the formats](../spec/ledger-formats.md), and matched the product but for one thing:
 the page had the date and the text of a line's name in the wrong order. The page was mended. The ledger's code was read only after that, to find the cause.
 
 `tally bulk` never sends a line out of turn or with a wrong chain. So two clients also send the operations themselves, with such mistakes, under bounds so low that payments are forgotten within seconds.

@@ -11,7 +11,7 @@ A model that wrote none of this code played an unlucky operator, on real process
 | [away-1](bugs/away-1.md) | `tally resume` waited for a key that waited for it. A test found this one. |
 | [folders-1](bugs/folders-1.md) | `tally successor fence` took a notary for a learner. |
 
-After log time has leapt, one clock that is ahead ends holds, if two voters restart while the third is away. That is now a [stated limit](../docs/protocol.md#the-paced-time).
+After log time has leapt, one clock that is ahead ends holds, if two voters restart while the third is away. That is now a [stated limit](../spec/protocol.md#the-paced-time).
 
 ## What held
 

@@ -14,7 +14,7 @@ import (
 // A batch is a file of commands under a name that its owner chose. It is sent in runs: a [BeginRun], and then a
 // [RunLine] for each line that the batch has not booked yet. To find those, a sender lists the booked lines with
 // [BookedLinesQuery] and takes one line out of its file for each. No read is trusted, since the ledger begins a run
-// only for the right chain. docs/ledger-formats.md has the rules.
+// only for the right chain. spec/ledger-formats.md has the rules.
 
 // BeginRun begins a run of a batch, and displaces any earlier run. From version 6 on a batch takes
 // no other file, and no run after a [CloseBatch]; and each of its lines needs a reference.

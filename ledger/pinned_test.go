@@ -16,7 +16,7 @@ type pinnedBytes struct {
 	hex   string
 }
 
-// version4Bytes are written out from docs/ledger-formats.md.
+// version4Bytes are written out from spec/ledger-formats.md.
 func version4Bytes() []pinnedBytes {
 	const (
 		feb, hold, ann = "00000003 666562", "0000000000000000 00000001 48", "00000003 616e6e"

@@ -11,7 +11,7 @@
 //     unchecked entries.
 //
 // Indexes start at 0, a size is a count of entries, and times are Unix milliseconds.
-// docs/formats.md specifies every byte that is hashed or signed.
+// spec/formats.md specifies every byte that is hashed or signed.
 package verify
 
 import "errors"

@@ -15,7 +15,7 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the published vectors")
 
-// The file is published for other implementations; docs/formats.md describes it.
+// The file is published for other implementations; spec/formats.md describes it.
 const vectorsPath = "testdata/vectors.json"
 
 type vectors struct {

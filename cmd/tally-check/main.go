@@ -1,5 +1,5 @@
 // Command tally-check tests Tally's promises from outside, on real clusters under load and faults.
-// docs/checker.md describes it.
+// contributing/checker.md describes it.
 package main
 
 import (
@@ -34,7 +34,7 @@ func main() {
 	flag.DurationVar(&run.First.Length, "length", 30*time.Second, "how long each schedule starts faults, up to 5m")
 	flag.IntVar(&run.First.Rate, "rate", 500, "new commands a second in each cluster, up to 5000")
 	flag.Uint64Var(&run.First.Seed, "seed", 0, "the first schedule's seed (default: a fresh one)")
-	flag.StringVar(&run.First.Trap, "trap", "", "spring this trap of docs/checker.md (default: the seed draws one)")
+	flag.StringVar(&run.First.Trap, "trap", "", "spring this trap of contributing/checker.md (default: the seed draws one)")
 	flag.StringVar(&run.First.Binary, "tally", "", "the binary to check; lies and lost writes need the build tag lab (default: build this checkout's)")
 	flag.StringVar(&run.First.Earlier, "upgrade-from", "", "the last release's binary, built with the tag lab, from which each cluster is upgraded under faults")
 	flag.StringVar(&run.Dir, "dir", "tally-check-runs", "where clusters run, and failed schedules stay")

@@ -1,4 +1,4 @@
-// Checks Tally's receipts as docs/formats.md describes them. Every check throws when it fails.
+// Checks Tally's receipts as spec/formats.md describes them. Every check throws when it fails.
 import { createHash, createPublicKey, verify } from 'node:crypto';
 
 export function require(condition, problem) {

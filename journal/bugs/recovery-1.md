@@ -1,6 +1,6 @@
 # recovery-1: on lossy paths, nodes slowed their links below what a light log needs
 
-- **Found by** the project's [checker](../../docs/checker.md), in 2 of 5 runs of seed 722759004476, whose paths lose 2% of packets.
+- **Found by** the project's [checker](../../contributing/checker.md), in 2 of 5 runs of seed 722759004476, whose paths lose 2% of packets.
 - **How it showed.** After lies and a power cut the full learners were fed only in bursts for two minutes, and one never became ready.
   That failure did not recur in 15 more runs of the same build, and its logs were not kept, so the link to the cause below is an inference.
   The lab showed the same symptom at once: 500 commands a second, 3% loss, and two of three learners killed for 12 s.

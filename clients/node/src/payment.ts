@@ -1,4 +1,4 @@
-// The bytes of a payment, as docs/ledger-formats.md gives them.
+// The bytes of a payment, as spec/ledger-formats.md gives them.
 import { i64, sized, text, u64, u8, utf8 } from './verify/wire.js';
 
 const UNDATED = -62_135_596_800_000n;

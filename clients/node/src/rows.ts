@@ -1,4 +1,4 @@
-// Reads the ledger's proved rows, as docs/ledger-formats.md lays them out.
+// Reads the ledger's proved rows, as spec/ledger-formats.md lays them out.
 import type { RowProof } from './tally/v1/proof_pb.js';
 import type { State } from './verify/state.js';
 import { Decoder, HASH, demand, isZero } from './verify/wire.js';

@@ -1,4 +1,4 @@
-// Checks one node's answer to Follow, as "Following accounts" in docs/state-proofs.md describes.
+// Checks one node's answer to Follow, as "Following accounts" in spec/state-proofs.md describes.
 import { create, fromBinary } from '@bufbuild/protobuf';
 import type { Frames } from './frames.js';
 import { withShared } from './history.js';

@@ -12,7 +12,7 @@ import (
 	"tally/verify"
 )
 
-// docs/storage-formats.md describes these.
+// spec/storage-formats.md describes these.
 const formatVersion = 1
 
 const (

@@ -6,7 +6,7 @@ import (
 	"tally/internal/base/wire"
 )
 
-// docs/storage-formats.md describes these.
+// spec/storage-formats.md describes these.
 const (
 	pageSize    = 4096
 	headerPages = 2

@@ -219,7 +219,7 @@ func FuzzSpoiledObjects(f *testing.F) {
 	})
 }
 
-// sectionAround finds the checksummed bytes around an offset, from the sizes that docs/storage-formats.md gives.
+// sectionAround finds the checksummed bytes around an offset, from the sizes that spec/storage-formats.md gives.
 func sectionAround(object []byte, at int) (from, to int) {
 	const ids = 4 * pack
 	for _, preface := range []int{20 + 80, 20 + 3*80} {

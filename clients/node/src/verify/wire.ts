@@ -1,4 +1,4 @@
-// The big-endian fields that Tally hashes and signs. This folder follows docs/formats.md and docs/state-proofs.md, and uses no network or clock.
+// The big-endian fields that Tally hashes and signs. This folder follows spec/formats.md and spec/state-proofs.md, and uses no network or clock.
 import { isUtf8 } from 'node:buffer';
 import { hash } from 'node:crypto';
 

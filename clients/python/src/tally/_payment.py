@@ -1,4 +1,4 @@
-"""The bytes of a payment, as docs/ledger-formats.md gives them."""
+"""The bytes of a payment, as spec/ledger-formats.md gives them."""
 
 import datetime
 import re

@@ -1,4 +1,4 @@
-"""Reads the ledger's proved rows, as docs/ledger-formats.md lays them out."""
+"""Reads the ledger's proved rows, as spec/ledger-formats.md lays them out."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

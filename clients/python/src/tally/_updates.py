@@ -1,4 +1,4 @@
-"""Checks one node's answer to Follow, as "Following accounts" in docs/state-proofs.md describes."""
+"""Checks one node's answer to Follow, as "Following accounts" in spec/state-proofs.md describes."""
 
 from collections import deque
 from dataclasses import dataclass

@@ -1829,7 +1829,7 @@ func (x *RangeCommand) GetOwner() string {
 	return ""
 }
 
-// BeginRunCommand begins a run of a named batch. docs/ledger-formats.md says how to compute its digests.
+// BeginRunCommand begins a run of a named batch. spec/ledger-formats.md says how to compute its digests.
 type BeginRunCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Batch string                 `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`

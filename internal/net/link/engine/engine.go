@@ -8,7 +8,7 @@
 //   - its memory is bounded by Config.Buffer, even against a peer that holds the keys.
 //
 // The caller calls Flush after any number of other calls, and again by the time that Flush returns.
-// docs/network-protocols.md describes the packets.
+// spec/network-protocols.md describes the packets.
 package engine
 
 import (

@@ -8,7 +8,7 @@ import (
 	"unicode/utf8"
 )
 
-// Op is an operation of docs/ledger-formats.md.
+// Op is an operation of spec/ledger-formats.md.
 type Op byte
 
 // The operations, but for the file lines of versions 2 and 3.

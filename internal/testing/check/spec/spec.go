@@ -1,4 +1,4 @@
-// Package spec is docs/formats.md, state-proofs.md and ledger-formats.md written a second time, so that a mistake in the
+// Package spec is spec/formats.md, state-proofs.md and ledger-formats.md written a second time, so that a mistake in the
 // product's verifier or ledger does not pass for agreement. Trees and notes are those of golang.org/x/mod.
 package spec
 

@@ -95,7 +95,7 @@ func (t *Traffic) mayExpect(ctx context.Context, submitter *User, command *recor
 	})
 }
 
-// save sends a command to one voter after another until it has a final answer, as docs/formats.md tells a client to.
+// save sends a command to one voter after another until it has a final answer, as spec/formats.md tells a client to.
 func (t *Traffic) save(ctx context.Context, client *User, command *record.Command) *record.Call {
 	for backoff := 5 * time.Millisecond; ; backoff = min(2*backoff, time.Second) {
 		call := t.call(ctx, client, t.anyMachine(), record.Submit, record.Request{Command: command})

@@ -1,5 +1,5 @@
 // Package interop_test checks a real cluster's answers with code that Tally did not write: sumdb/note,
-// sumdb/tlog and the standard library, following docs/formats.md. Tally's packages only start the cluster.
+// sumdb/tlog and the standard library, following spec/formats.md. Tally's packages only start the cluster.
 package interop_test
 
 import (

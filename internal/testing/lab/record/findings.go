@@ -5,7 +5,7 @@ import "fmt"
 // Check names one promise or other property that a run is judged by.
 type Check string
 
-// The checks. docs/lab-checks.md says what each one demands.
+// The checks. contributing/lab-checks.md says what each one demands.
 const (
 	Saved        Check = "P1"
 	OneHistory   Check = "P2"

@@ -13,7 +13,7 @@ import (
 // Action is what an event does.
 type Action string
 
-// The actions; docs/lab.md says what each does.
+// The actions; contributing/lab.md says what each does.
 const (
 	Kill     Action = "kill"
 	Pause    Action = "pause"

@@ -1,1 +1,1 @@
-"""Checks what nodes send, as docs/formats.md and docs/state-proofs.md specify. It uses no network, disk or clock."""
+"""Checks what nodes send, as spec/formats.md and spec/state-proofs.md specify. It uses no network, disk or clock."""

@@ -26,7 +26,7 @@ import tally.v1.LedgerCommandOuterClass.ReturnCommand;
 import tally.v1.LedgerCommandOuterClass.TransferCommand;
 import tally.verify.Encoder;
 
-/** The bytes of the ledger's commands, as docs/ledger-formats.md gives them. */
+/** The bytes of the ledger's commands, as spec/ledger-formats.md gives them. */
 final class Commands {
   static final int OPEN = 1;
   static final int TRANSFER = 2;

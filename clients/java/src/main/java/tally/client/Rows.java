@@ -10,7 +10,7 @@ import tally.verify.Decoder;
 import tally.verify.ProofException;
 import tally.verify.State;
 
-/** Reads the ledger's proved rows, as docs/ledger-formats.md lays them out. */
+/** Reads the ledger's proved rows, as spec/ledger-formats.md lays them out. */
 final class Rows {
   /** The hash over all that has happened to one owner's accounts. */
   record Owner(String name, ByteString chain) {}

@@ -27,7 +27,7 @@ import tally.verify.ProofException;
 import tally.verify.State;
 import tally.verify.Trust;
 
-/** Checks one node's answer to Follow, as "Following accounts" in docs/state-proofs.md describes. */
+/** Checks one node's answer to Follow, as "Following accounts" in spec/state-proofs.md describes. */
 final class Updates implements AutoCloseable {
   private static final int MAX_LINES = 1 << 20;
 
