@@ -33,8 +33,9 @@ const (
 	pageSize = pageRows * rowSize
 
 	// A page's summary is its hash, and the first bytes of each key. An index is built from those alone.
+	// Six bytes leave room for one index of 90 days at 40,000 a second, where five would match 28% of new keys.
 	pageSumSize = 16
-	stubSize    = 5
+	stubSize    = 6
 
 	magic       = "tally run v1\n\x00\x00\x00"
 	trailerSize = len(magic) + 8 + 8

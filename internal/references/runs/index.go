@@ -3,22 +3,23 @@ package runs
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math/bits"
 
 	"tally/internal/base/hugepage"
 	"tally/internal/references"
 )
 
 // An index is one filter for several consecutive runs, which also says in which of them a key may be.
-// The first 40 bits of a key choose a bucket and a tag. Each row has a cell in its bucket, with the tag and its run.
+// The stub of a key chooses a bucket and a tag. Each row has a cell in its bucket, with the tag and its run.
 // One absent key in 8,192 meets an equal tag, and costs a read.
 const (
 	bucketRows = 32 // on average
 	cellSize   = 3
 	runBits    = 6
 	tagBits    = 8*cellSize - runBits
-	stubBits   = 8 * stubSize
 
 	// Indexes have 1, 4, 16 or 64 runs, and start at a multiple of that.
 	fanIn     = 4
@@ -48,12 +49,11 @@ func (x *index) first() uint64 { return x.files[0].Number }
 func (x *index) next() uint64  { return x.first() + uint64(len(x.files)) }
 
 // place keeps the order of the keys, so that an index is built in one pass over its runs.
-func (x *index) place(stub uint64) (bucket int, tag uint32) {
-	scaled := stub * uint64(len(x.buckets)-1)
-	return int(scaled >> stubBits), uint32(scaled>>(stubBits-tagBits)) % (1 << tagBits)
+func (x *index) place(p references.Prefix) (bucket int, tag uint32) {
+	const pastStub = 1<<(64-8*stubSize) - 1
+	whole, fraction := bits.Mul64(uint64(p)&^pastStub, uint64(len(x.buckets)-1))
+	return int(whole), uint32(fraction >> (64 - tagBits))
 }
-
-func stubOf(p references.Prefix) uint64 { return uint64(p) >> (64 - stubBits) }
 
 // buildIndex reads the summaries to their ends. If it fails, it says which one it was reading.
 func buildIndex(ctx context.Context, summaries []*summary) (_ *index, failed ID, _ error) {
@@ -83,8 +83,7 @@ type placedCell struct{ bucket, cell uint32 }
 func (x *index) takeCells(cells []placedCell, s *summary, run uint32, from, to int) ([]placedCell, error) {
 	for {
 		for ; len(s.stubs) > 0; s.stubs = s.stubs[stubSize:] {
-			b := s.stubs[:stubSize]
-			bucket, tag := x.place(uint64(b[0])<<32 | uint64(b[1])<<24 | uint64(b[2])<<16 | uint64(b[3])<<8 | uint64(b[4]))
+			bucket, tag := x.place(references.Prefix(binary.BigEndian.Uint32(s.stubs))<<32 | references.Prefix(binary.BigEndian.Uint16(s.stubs[4:]))<<16)
 			if bucket >= to {
 				return cells, nil
 			} else if bucket < from {
@@ -132,12 +131,12 @@ const together = 16
 func (x *index) probe(to []candidate, prefixes []references.Prefix) ([]candidate, error) {
 	var starts [together]uint32
 	for i, p := range prefixes {
-		b, _ := x.place(stubOf(p))
+		b, _ := x.place(p)
 		starts[i] = x.buckets[b].start
 	}
 	x.touch(starts[:len(prefixes)])
 	for _, p := range prefixes {
-		b, tag := x.place(stubOf(p))
+		b, tag := x.place(p)
 		start, end := x.buckets[b].start, x.buckets[b+1].start
 		if start > end || int(end) > len(x.cells) || crc32.Update(^uint32(b), castagnoli, x.cells[start:end]) != x.buckets[b].sum {
 			return nil, errIndexDamaged
