@@ -28,7 +28,7 @@ type reading[T any] = func(context.Context, *node) (T, error)
 func ask[T any](ctx context.Context, r *Reader, read reading[T]) (T, error) {
 	for began, moves := time.Now(), 0; ; {
 		own, start, asked := r.candidates(), int(r.favourite.Load()), time.Now()
-		value, place, err := race(ctx, r, course{own, start, r.otherVoters}, read)
+		value, place, err := race(ctx, r, course{own, start, r.otherVoters, r.onTrial(start)}, read)
 		if place != start && place < len(own) && answered(err) {
 			r.favourite.Store(int32(place))
 		}
@@ -58,9 +58,18 @@ type stay struct {
 func (r *Reader) arrive() stay { return stay{r.favourite.Load(), time.Now()} }
 
 // moveOn has reads start at the next node, unless they have left this one already.
+// Hedges then wait longer for a while, or the node that was left would win the reads back with its short answers.
 func (r *Reader) moveOn(from stay) stay {
-	r.favourite.CompareAndSwap(from.place, int32((int(from.place)+1)%len(r.candidates()))) //nolint:gosec // a place in a short list
+	if r.favourite.CompareAndSwap(from.place, int32((int(from.place)+1)%len(r.candidates()))) { //nolint:gosec // a place in a short list
+		r.movedOn.Store(new(r.arrive()))
+	}
 	return r.arrive()
+}
+
+// onTrial reports that reads have only just moved on to this place.
+func (r *Reader) onTrial(place int) bool {
+	moved := r.movedOn.Load()
+	return moved != nil && int(moved.place) == place && time.Since(moved.began) < tailPatience
 }
 
 // paging is a stay, and by how many its short pages outnumber its whole ones.
@@ -150,6 +159,7 @@ type course struct {
 	targets []target
 	start   int
 	reserve func() []target // if set, who joins at the end once a node lacks old entries or refuses
+	onTrial bool            // the first node has as long as one whose answer is already coming
 }
 
 // race asks the nodes in turn, each when the one before has failed or is slow. It returns the first settled answer and its node's place.
@@ -253,7 +263,7 @@ func (f *field) headStart() time.Duration {
 }
 
 func (f *field) mayHedge() bool {
-	if !slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() }) {
+	if !slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() || f.onTrial && f.started == 1 }) {
 		return true
 	}
 	if time.Since(f.began) < f.patience {

@@ -41,6 +41,18 @@ func cutPage(m proto.Message) (cut bool) {
 }
 
 func TestAStreamLeavesALearnerThatCutsThePagesOfItsBacklog(t *testing.T) {
+	mustLeaveTheLearnerThatCutsPages(t, new(liar))
+}
+
+func TestACutPageDoesNotWinAStreamBackByComingFirst(t *testing.T) {
+	mustLeaveTheLearnerThatCutsPages(t, &liar{edit: func(m proto.Message) {
+		if _, isPage := m.(*tallyv1.GetHistoryResponse); isPage {
+			time.Sleep(time.Second) // long enough for a hedge
+		}
+	}})
+}
+
+func mustLeaveTheLearnerThatCutsPages(t *testing.T, honest *liar) {
 	b := startBank(t)
 	const payments = 300
 	b.bookMany(payments, func(int) client.Command { return client.LedgerCommand(ledger.Transfer{From: 1, To: 10, Amount: 1}, "") })
@@ -52,7 +64,7 @@ func TestAStreamLeavesALearnerThatCutsThePagesOfItsBacklog(t *testing.T) {
 			time.Sleep(100 * time.Millisecond) // too short for a hedge
 		}
 	}}
-	amongBoth := amongLearners(l.serve(t, b.Cluster, "liar").address, new(liar).serve(t, b.Cluster, "honest").address)
+	amongBoth := amongLearners(l.serve(t, b.Cluster, "liar").address, honest.serve(t, b.Cluster, "honest").address)
 	r := readerWith(b, "alice", func(c *client.Config) { amongBoth(c); c.Patience = time.Hour }, l.address)
 	for _, err := range r.Movements(b.Context(), []uint64{10}, 0) {
 		testkit.Must(t, err)
