@@ -134,7 +134,7 @@ func (m *Memory) Run(ctx context.Context) error {
 		case <-time.After(raiseEvery):
 			m.raise(false)
 		case <-m.doubted:
-			for pause := lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
+			for pause := 2 * lookEvery; !m.seesLogGoOn(ctx); pause = min(2*pause, liveWithin) {
 				if !wait.Sleep(ctx, pause) {
 					return nil
 				}

@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	lookEvery   = 250 * time.Millisecond
+	// A learner shows a log that stands within speakAfter and one look. That is half of the voters' wait for witnesses.
+	speakAfter  = 875 * time.Millisecond
+	lookEvery   = 125 * time.Millisecond
 	reportEvery = time.Second
 	reportTime  = 5 * time.Second
 	// A log that takes none of the voters' blocks for slowTime may be of another history.
@@ -37,7 +39,7 @@ func (m *Memory) KeepReporting(ctx context.Context, web *http.Client, asStranger
 		view := m.replica.View()
 		moved := func() bool { return m.replica.View().Certificate != view.Certificate }
 		// Counting looks leaves out the learner's own pauses, after which a herd would call the voters before it read their blocks.
-		for since, sealed, still := time.Now(), sealedTime(), time.Duration(0); !moved() && still < stillAfter; {
+		for since, sealed, still := time.Now(), sealedTime(), time.Duration(0); !moved() && still < speakAfter; {
 			if !wait.Sleep(ctx, lookEvery) {
 				return nil
 			}
