@@ -64,7 +64,7 @@ func (p *player) backUp(ctx context.Context, b *blow) {
 			return
 		}
 	}
-	if err := cluster.Poll(ctx, retryWait, func() error { return b.node.Backup(ctx, b.backup.proper()) }); err != nil {
+	if err := p.insist(ctx, b.play, func() error { return b.node.Backup(ctx, b.backup.proper()) }); err != nil {
 		p.fail("%s: %v", b.Event, err)
 		return
 	}

@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -66,5 +67,18 @@ func TestMergeTakesTimesFromTheMachinesThatWereHit(t *testing.T) {
 	}
 	if b.Recovered = nil; Merge([]record.Event{a, b}).Recovered != nil {
 		t.Error("the event counts as recovered although one seat did not")
+	}
+}
+
+func TestAnEventKeepsWhyItsCommandWasRefused(t *testing.T) {
+	p, e := &player{start: time.Now(), say: t.Logf}, &play{record: new(record.Event)}
+	answers := []error{errors.New("c is 900 ms behind"), errors.New("c is 1200 ms behind"), errors.New("no quorum"), nil}
+	err := p.insist(t.Context(), e, func() (err error) {
+		err, answers = answers[0], answers[1:]
+		return err
+	})
+	got := Merge([]record.Event{{}, *e.record}).Setbacks
+	if err != nil || len(got) != 2 || got[0].Tries != 2 || got[0].Reason != "c is 900 ms behind" || got[1].Reason != "no quorum" {
+		t.Errorf("got %+v and %v", got, err)
 	}
 }

@@ -13,6 +13,7 @@ func Merge(accounts []record.Event) record.Event {
 	for _, a := range accounts {
 		merged.HeldFrom, merged.HeldTo = later(merged.HeldFrom, a.HeldFrom), later(merged.HeldTo, a.HeldTo)
 		merged.Index, merged.Recovered = later(merged.Index, a.Index), later(merged.Recovered, a.Recovered)
+		merged.Setbacks = append(merged.Setbacks, a.Setbacks...)
 		if len(a.Seats)+len(a.Learners) == 0 {
 			continue
 		}

@@ -4,9 +4,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"tally/internal/base/wait"
+	"tally/internal/testing/lab/cluster"
+	"tally/internal/testing/lab/record"
 	"tally/internal/testing/lab/scenario"
 )
 
@@ -31,6 +35,34 @@ func (s *shaken) list() map[scenario.Region]int {
 	seats := maps.Clone(s.seats)
 	maps.DeleteFunc(seats, func(_ scenario.Region, faults int) bool { return faults == 0 })
 	return seats
+}
+
+// mostSetbacks bounds an event's record. Later ones are counted with the last.
+const mostSetbacks = 8
+
+// insist runs an operator's command until it succeeds, and notes why each try failed.
+func (p *player) insist(ctx context.Context, e *play, try func() error) error {
+	return cluster.Poll(ctx, retryWait, func() error {
+		began := p.now()
+		err := try()
+		if err == nil {
+			return nil
+		}
+		p.note(func() {
+			list := e.record.Setbacks
+			if n := len(list); n == 0 || n < mostSetbacks && !sameButForNumbers(list[n-1].Reason, err.Error()) {
+				list = append(list, record.Setback{From: began, Reason: err.Error()})
+				p.say("%s: %v", e.Event, err)
+			}
+			last := &list[len(list)-1]
+			last.To, last.Tries, e.record.Setbacks = p.now(), last.Tries+1, list
+		})
+		return err
+	})
+}
+
+func sameButForNumbers(x, y string) bool {
+	return slices.Equal(strings.FieldsFunc(x, unicode.IsDigit), strings.FieldsFunc(y, unicode.IsDigit))
 }
 
 // attend plays the operator, who resumes the cluster only when the scenario itself has left two voters unproven.

@@ -79,7 +79,7 @@ func (p *player) replace(ctx context.Context, e *play) {
 		}
 		p.hit(e, spare, seat)
 		// The command refuses a change that would lose the quorum; an operator would try again.
-		err := cluster.Poll(ctx, retryWait, func() error {
+		err := p.insist(ctx, e, func() error {
 			index, err := spare.TakeSeat(ctx, seat)
 			if err == nil {
 				p.note(func() { e.record.Index = &index })

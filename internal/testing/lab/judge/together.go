@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tally/internal/testing/lab/record"
@@ -50,9 +51,19 @@ func checkSwapsWhileHeld(f *record.Findings, timeline []scenario.Event, noneLost
 			index := events[i].Index
 			return index != nil && hold.HeldFrom != nil && *hold.HeldFrom <= *index && *index < *hold.HeldTo
 		}) {
-			f.Doubt(noneLost, record.Membership, "%s was not logged while learners were held, so the run does not show what it is for", planned)
+			f.Doubt(noneLost, record.Membership, "%s was not logged while learners were held, so the run does not show what it is for: %s", planned, whyLate(events[i]))
 		}
 	}
+}
+
+func whyLate(swap record.Event) string {
+	switch {
+	case len(swap.Setbacks) > 0:
+		return swap.Setbacks[0].Reason
+	case swap.Index != nil:
+		return fmt.Sprintf("its first try succeeded, at index %d", *swap.Index)
+	}
+	return "no record shows a try"
 }
 
 // checkSameLog makes sure that all machines judged their records against one history.

@@ -55,3 +55,12 @@ func bytesSentOn(device string) int64 {
 	devices, _ := proc.NetDev()
 	return int64(devices[device].TxBytes)
 }
+
+func connectionsAccepted() int64 {
+	self, _ := procfs.Self()
+	counts, err := self.Snmp()
+	if err != nil || counts.PassiveOpens == nil {
+		return 0
+	}
+	return int64(*counts.PassiveOpens)
+}

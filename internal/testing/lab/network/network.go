@@ -34,6 +34,7 @@ type Host struct {
 	region   atomic.Value // scenario.Region
 	sent     atomic.Int64
 	received atomic.Int64
+	calls    atomic.Int64
 	up, down wire
 
 	// These are set only with real packets.
@@ -59,6 +60,14 @@ func (h *Host) BytesSent() int64 {
 		return h.sent.Load() + bytesSentOn(h.device)
 	}
 	return h.sent.Load()
+}
+
+// Calls counts the connections that have been made to a node by streams, or to its machine on a direct network.
+func (h *Host) Calls() int64 {
+	if h.device != "" {
+		return connectionsAccepted()
+	}
+	return h.calls.Load()
 }
 
 // BytesReceived counts what other hosts have sent to it in streams. It is zero with real packets.

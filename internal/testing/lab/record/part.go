@@ -128,4 +128,14 @@ type Event struct {
 	HeldFrom *uint64       `json:"held_from,omitempty"`
 	HeldTo   *uint64       `json:"held_to,omitempty"`
 	Index    *uint64       `json:"index,omitempty"`
+	// Setbacks are the tries of its operator's command that failed, oldest first.
+	Setbacks []Setback `json:"setbacks,omitempty"`
+}
+
+// Setback is a run of tries that failed alike, from the start of the first to the end of the last.
+type Setback struct {
+	From   time.Duration `json:"from"`
+	To     time.Duration `json:"to"`
+	Tries  int           `json:"tries"`
+	Reason string        `json:"reason"`
 }

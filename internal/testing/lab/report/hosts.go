@@ -31,12 +31,32 @@ func (h Host) withheld() float64 { return h.Mean.Percent(h.Mean.Withheld) }
 func summariseHosts(hosts []Host) []Host {
 	hosts = slices.SortedFunc(slices.Values(hosts), func(x, y Host) int { return cmp.Compare(x.Place, y.Place) })
 	for i := range hosts {
-		h := &hosts[i]
-		if h.Mean = probe.Mean(h.Seconds); h.OnlyLearners {
-			h.Seconds = nil
-		}
+		hosts[i].Mean = probe.Mean(hosts[i].Seconds)
 	}
 	return hosts
+}
+
+func dropLearnersSeconds(hosts []Host) {
+	for i := range hosts {
+		if hosts[i].OnlyLearners {
+			hosts[i].Seconds = nil
+		}
+	}
+}
+
+func meanSeconds(hosts []Host) (means []probe.Counters) {
+	for at := 0; ; at++ {
+		var samples []probe.Counters
+		for _, h := range hosts {
+			if at < len(h.Seconds) {
+				samples = append(samples, h.Seconds[at])
+			}
+		}
+		if samples == nil {
+			return means
+		}
+		means = append(means, probe.Mean(samples))
+	}
 }
 
 // Cores is the processor time that each role took in a second of load, summed over its nodes.
@@ -89,6 +109,8 @@ type Band struct {
 	// CurrentAfter counts from the end of the first hold.
 	CurrentAfter Spread         `json:"current_after_ms"`
 	Mean         probe.Counters `json:"mean_second"`
+	// Seconds has the mean over its machines for each second.
+	Seconds []probe.Counters `json:"seconds,omitempty"`
 }
 
 func (l lags) byWithheld(hosts []Host, warmup time.Duration, events []record.Event) (bands []Band) {
@@ -105,7 +127,7 @@ func (l lags) byWithheld(hosts []Host, warmup time.Duration, events []record.Eve
 			continue
 		}
 		staleness, _ := some.staleness(warmup, events)
-		b.Learners, b.Staleness, b.Mean = len(some), SpreadOf(staleness), meanOf(within)
+		b.Learners, b.Staleness, b.Mean, b.Seconds = len(some), SpreadOf(staleness), meanOf(within), meanSeconds(within)
 		for _, entries := range some {
 			if n := len(entries); n > 0 && entries[n-1].readable == never {
 				b.NeverLevel++

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tally/internal/testing/lab/record"
+	"tally/internal/testing/lab/scenario"
 )
 
 // Print writes the report as tables for a person, with the verdict last.
@@ -30,6 +31,7 @@ func (r *Report) Print(w io.Writer) error {
 	r.printLag(&text)
 	r.printLaggards(&text)
 	r.printResources(&text)
+	r.printCallers(&text)
 	r.printHosts(&text)
 	r.printVerdict(&text)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -77,6 +79,12 @@ func (r *Report) printEvents(text *strings.Builder) {
 		}
 		if e.LandedAfter != nil {
 			fmt.Fprintf(text, "The swap at %.1f s landed after %.1f ms.\n", e.At/1000, *e.LandedAfter)
+		}
+		if e.Do == scenario.Hold {
+			fmt.Fprintf(text, "Of the %d learners held at %.1f s, %d were current within 5 s of their release.\n", e.Learners, e.At/1000, e.CurrentSoon)
+		}
+		for _, setback := range e.Setbacks {
+			fmt.Fprintf(text, "Tries of the %s at %.1f s: %q\n", e.Do, e.At/1000, setback)
 		}
 	}
 }

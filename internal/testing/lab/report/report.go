@@ -8,6 +8,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -97,13 +98,18 @@ type Event struct {
 	RecoveredAfter *float64 `json:"recovered_after_ms"`
 	// CurrentAfter is the same for each of the learners that the event hit.
 	CurrentAfter *Spread `json:"current_after_ms,omitempty"`
-	HeldFrom     *uint64 `json:"held_from,omitempty"`
-	HeldTo       *uint64 `json:"held_to,omitempty"`
-	Index        *uint64 `json:"index,omitempty"`
+	// Learners counts those, and CurrentSoon the ones that were current within 5 s.
+	Learners    int     `json:"learners,omitempty"`
+	CurrentSoon int     `json:"current_within_5s,omitempty"`
+	HeldFrom    *uint64 `json:"held_from,omitempty"`
+	HeldTo      *uint64 `json:"held_to,omitempty"`
+	Index       *uint64 `json:"index,omitempty"`
 	// Staleness is that of the learners that a withhold hit, over the run after its warm-up.
 	Staleness *Spread `json:"staleness_ms,omitempty"`
 	// LandedAfter counts from the start of a replace until a client first held a certificate of the new membership.
 	LandedAfter *float64 `json:"landed_after_ms,omitempty"`
+	// Setbacks says why its operator's command had to be tried again.
+	Setbacks []string `json:"setbacks,omitempty"`
 }
 
 // Spread summarises a distribution of times.
@@ -170,6 +176,7 @@ func Build(sc *scenario.Scenario, parts []*record.Part, events []record.Event, u
 	r.Staleness, r.Laggards = SpreadOf(staleness), lags.laggards(sc.Warmup.D())
 	r.Cores, r.Hosts = CoresOf(usage, sc.Duration.D()), summariseHosts(usage.Hosts)
 	r.ByWithheld = lags.byWithheld(r.Hosts, sc.Warmup.D(), events)
+	dropLearnersSeconds(r.Hosts)
 	_, unexcused := lags.staleness(0, nil)
 	for i := range r.Seconds {
 		if h := unexcused[i]; h != nil {
@@ -236,6 +243,10 @@ func measure(event record.Event, timing *record.Timing, lags lags) Event {
 	}
 	if len(event.Learners) > 0 {
 		measured.CurrentAfter = new(lags.of(event.Learners).currentAfter(ended))
+		measured.Learners, measured.CurrentSoon = len(event.Learners), lags.of(event.Learners).currentBy(ended, ended+eventWindow)
+	}
+	for _, s := range event.Setbacks {
+		measured.Setbacks = append(measured.Setbacks, fmt.Sprintf("%d failed from %.1f to %.1f s: %s", s.Tries, s.From.Seconds(), s.To.Seconds(), s.Reason))
 	}
 	until := max(from+eventWindow, ended)
 	if recovered != nil {
@@ -280,7 +291,7 @@ func summariseLearners(all []Resources) (s LearnerResources) {
 	return s
 }
 
-func medianAndWorst[T cmp.Ordered](all []Resources, field func(Resources) T) (median, worst T) {
+func medianAndWorst[R any, T cmp.Ordered](all []R, field func(R) T) (median, worst T) {
 	values := make([]T, len(all))
 	for i, r := range all {
 		values[i] = field(r)

@@ -75,6 +75,7 @@ func TestFigures(t *testing.T) {
 		"latency after the release":         {r.Events[0].Latency.P50, 30},
 		"recovery from the release":         {r.Events[0].RecoveredAfter, 500},
 		"the learner's own recovery":        {r.Events[0].CurrentAfter.Max, 500},
+		"learners that were soon current":   {new(float64(r.Events[0].CurrentSoon)), 1},
 		"lag during the hold":               {r.Seconds[6].Lag.Max, 2500},
 		"latency after the kill":            {r.Events[1].Latency.Max, 10},
 		"recovery from the restart":         {r.Events[1].RecoveredAfter, 90},

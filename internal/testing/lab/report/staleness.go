@@ -65,6 +65,16 @@ func (l lags) currentAfter(since time.Duration) Spread {
 	return SpreadOf(times)
 }
 
+// currentBy counts the learners that were current between two moments.
+func (l lags) currentBy(since, until time.Duration) (count int) {
+	for learner := range l {
+		if l.current(learner, since) <= until {
+			count++
+		}
+	}
+	return count
+}
+
 // allCurrent gives the time at which the last of the learners was current, or nil if one never was.
 func (l lags) allCurrent(learners []string, since time.Duration) *time.Duration {
 	last := since

@@ -35,7 +35,7 @@ func (m *machine) measureStages(ctx context.Context, start time.Time) (map[strin
 // sumStages asks every second, since a voter that restarts counts from zero again.
 func (m *machine) sumStages(ctx context.Context, voter *cluster.Node, start time.Time) (sum stage.Histograms, seconds []report.VoterSecond) {
 	var last stage.Histograms
-	var started int64
+	var started, called int64
 	warmup, end := m.sc.Warmup.D(), m.sc.Duration.D()
 	for at := warmup; at < end+time.Second && wait.Sleep(ctx, time.Until(start.Add(min(at, end)))); at += time.Second {
 		// A voter that is paused must not hold up the end of the run.
@@ -48,13 +48,13 @@ func (m *machine) sumStages(ctx context.Context, voter *cluster.Node, start time
 		if status.GetStartedMs() != started {
 			started, last = status.GetStartedMs(), stage.Histograms{}
 		}
-		now := stagepb.Read(status.GetVoter())
+		now, calls := stagepb.Read(status.GetVoter()), voter.Host.Calls()
 		if at > warmup {
 			gained := now.Since(&last)
 			sum.Add(gained)
-			seconds = append(seconds, report.NewVoterSecond(min(at, end).Seconds(), &gained, status.GetVoter().GetLinks()))
+			seconds = append(seconds, report.NewVoterSecond(min(at, end).Seconds(), &gained, calls-called, status))
 		}
-		last = now
+		last, called = now, calls
 	}
 	return sum, seconds
 }
