@@ -22,8 +22,14 @@ func (t *Transport) dialStaggered(ctx context.Context, address, protocol string)
 	ended, settled := make(chan outcome), make(chan struct{})
 	defer close(settled)
 	for delay := firstStagger; ; delay *= 2 {
+		again := time.NewTimer(delay)
+		connected := func() {}
+		if ctx.Value(eagerKey{}) != nil { // Such a dial repeats itself until it is connected, and each further one would too.
+			again.Stop()
+			connected = func() { again.Reset(delay) }
+		}
 		go func() {
-			secure, l, err := t.dialTLS(ctx, address, protocol)
+			secure, l, err := t.dialNoting(ctx, address, protocol, connected)
 			select {
 			case ended <- outcome{secure, l, err}:
 			case <-settled:
@@ -35,7 +41,7 @@ func (t *Transport) dialStaggered(ctx context.Context, address, protocol string)
 		select {
 		case first := <-ended:
 			return first.secure, first.link, first.err
-		case <-time.After(delay):
+		case <-again.C:
 		}
 	}
 }

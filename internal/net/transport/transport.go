@@ -209,10 +209,16 @@ func (t *Transport) dialOnce(ctx context.Context, address, protocol string) (*Co
 }
 
 func (t *Transport) dialTLS(ctx context.Context, address, protocol string) (*tls.Conn, *link, error) {
+	return t.dialNoting(ctx, address, protocol, func() {})
+}
+
+// dialNoting calls connected before the handshake.
+func (t *Transport) dialNoting(ctx context.Context, address, protocol string, connected func()) (*tls.Conn, *link, error) {
 	raw, err := t.dialRaw(ctx, address)
 	if err != nil {
 		return nil, nil, explainDial(address, err)
 	}
+	connected()
 	l, offered := t.track(raw), []string{protocol}
 	l.source = callers[protocol] != pki.Voter
 	if t.Identity().Roles.Has(pki.Voter) {

@@ -75,8 +75,9 @@ func (m *Memory) KeepReporting(ctx context.Context, web *http.Client, asStranger
 func (m *Memory) reportTo(ctx context.Context, web *http.Client, asStranger AsStranger, address string) {
 	voter := tallyv1connect.NewAdminServiceClient(connect.NewClient(connecthttp.NewTransport(web, "https://"+address, protoframe.CheckingAnswers())))
 	for known := uint64(m.replica.View().Trust.History().Membership().Epoch); ctx.Err() == nil; {
-		calling, cancel := context.WithTimeout(transport.Eagerly(ctx, reportEvery), reportTime)
-		response, err := voter.Depose(calling, &tallyv1.DeposeRequest{Testimony: m.Report(known)})
+		began := time.Now()
+		calling, cancel := context.WithTimeout(ctx, reportTime)
+		response, err := voter.Depose(transport.Eagerly(calling, reportEvery), &tallyv1.DeposeRequest{Testimony: m.Report(known)})
 		theirs := response.GetKnownEpoch()
 		if code := connect.CodeOf(err); err != nil && code != connect.CodeUnimplemented && code != connect.CodeResourceExhausted {
 			theirs, err = asStranger(calling, address, m.briefReport(known))
@@ -86,7 +87,7 @@ func (m *Memory) reportTo(ctx context.Context, web *http.Client, asStranger AsSt
 			known = theirs
 			continue
 		}
-		wait.Sleep(ctx, reportEvery)
+		wait.Sleep(ctx, reportEvery-time.Since(began))
 	}
 }
 
