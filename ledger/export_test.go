@@ -7,9 +7,3 @@ func (r Result) EncodeLike(other []byte) []byte {
 	}
 	return r.Encode()
 }
-
-// Unentered is how many of an owner's payments by hand its next comparison must index.
-func (l *Ledger) Unentered(owner string) int {
-	n := l.book.namesByText[owner]
-	return len(n.byHand.blocks)*blockRows - n.byHand.room() - n.entered
-}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/tidwall/btree"
+
+	"tally/internal/base/cacheline"
 )
 
 // Payments are kept and forgotten in blocks. The block in slot n is the payments in the slots from n*blockRows.
@@ -159,27 +161,34 @@ func (b *book) forgetPayments(n *name, in int) {
 	s := &n.shares[in]
 	l := s.lists[0]
 	oldest := l.blocks[0]
+	b.fetchPayments(oldest)
 	block := row(b.paymentBlocks.Read(oldest))
 	first, count := oldest*blockRows, slot(block.u32(paymentBlockCountAt))
 	forgotten := max(b.forgotten(n), row(b.payments.Read(first+count-1)).paymentEntry())
 	b.writePayer(n).setU64(payerForgottenAt, forgotten)
-	if l.batch == noSlot {
-		b.dropByHand(n, first, count)
-	} else {
+	if l.batch != noSlot {
 		row(b.batches.Write(l.batch)).setU32(batchUnlistedAt, block.u32(paymentBlockLinesAt))
 		b.lineSlots.prefetch(first, count)
 		for at := first; at < first+count; at++ {
 			b.lineSlots.remove(at)
 		}
 	}
-	for at := first; at < first+count; at++ {
-		clear(b.payments.Write(at))
-	}
+	b.payments.Clear(first, count)
 	b.paymentBlocks.Free(oldest)
 	if l.blocks = l.blocks[1:]; len(l.blocks) == 0 {
 		s.lists = s.lists[1:]
 	}
+	if l.batch == noSlot {
+		n.dropByHand()
+	}
 	b.resize(n, in, -1)
+}
+
+// fetchPayments asks for the memory of a block's rows.
+func (b *book) fetchPayments(block slot) {
+	for at := block * blockRows; at < (block+1)*blockRows; at += cacheline.Size / paymentWidth {
+		cacheline.Fetch(&b.payments.Read(at)[0])
+	}
 }
 
 // forgotten is the newest entry among an owner's forgotten payments, or zero.
@@ -232,7 +241,9 @@ func (b *book) indexPayments() error {
 	}
 	for _, n := range b.namesBySlot {
 		sortBlocks(&n.byHand)
-		b.enterByHand(n)
+		for stretch := range n.byHandEnd() / stretchRows {
+			b.enterByHand(n, stretch)
+		}
 		b.join(n, poolByHand, &n.byHand)
 	}
 	closed := func(x *batch) uint64 { return b.batchRow(x).u64(batchClosedAt) }

@@ -133,7 +133,7 @@ func (b *book) equalPayment(h *paymentHasher, s *references.Search, n *name, bat
 				entry = max(entry, b.outside(at, batch))
 			}
 		}
-		return max(entry, b.findByHand(n, key))
+		return max(entry, b.findByHand(n, start))
 	}
 	spellings := b.otherSpellings(s, n, reference, line)
 	var referenced uint64 // the newest of the payments that had a reference

@@ -111,14 +111,17 @@ func (t *Table) Read(slot Slot) []byte {
 
 // Write gives a row, to change before the next snapshot.
 func (t *Table) Write(slot Slot) []byte {
-	if s := t.owner; t.provable && !t.deferred && s.noting {
-		s.written = append(s.written, Place{t, slot})
+	if t.noted() {
+		t.owner.written = append(t.owner.written, Place{t, slot})
 	}
 	offset, width := rowOffset(t.extents, t.widthBits, slot), 1<<(t.widthBits&63)
 	p := t.memory.partAt(offset)
 	t.memory.touch(p, offset, width)
 	return p.data[uint64(offset)%PartSize:][:width:width]
 }
+
+// noted says that TakeWritten lists the table's rows.
+func (t *Table) noted() bool { return t.provable && !t.deferred && t.owner.noting }
 
 // GroupRows is how many neighbouring rows are hashed again when one changes. No hash below a group is kept.
 const GroupRows = 4
@@ -163,6 +166,19 @@ func (t *Table) extend() {
 func (t *Table) Free(slot Slot) {
 	clear(t.Write(slot))
 	heap.Push(&t.free, slot)
+}
+
+// Clear zeroes some rows as a Write of each would. Their slots stay taken.
+func (t *Table) Clear(first, count Slot) {
+	inPage := Slot(PageSize >> t.widthBits)
+	for end := first + count; first < end; {
+		rows := min(end-first, inPage-first%inPage)
+		for slot := first; slot < first+rows && t.noted(); slot++ {
+			t.owner.written = append(t.owner.written, Place{t, slot})
+		}
+		clear(t.memory.Write(rowOffset(t.extents, t.widthBits, first), int(rows)<<t.widthBits))
+		first += rows
+	}
 }
 
 // IsFree reports whether a row is all zeros.
