@@ -46,6 +46,17 @@ type attestations struct {
 	next    chan struct{}
 
 	restUntil time.Time
+	awaitedAt time.Time // when somebody last found no attestation of the results that it needed
+}
+
+// awaitedFor is how long one wait for results stands for more to come.
+const awaitedFor = time.Second
+
+// AwaitsResults reports whether somebody has lately had to wait for an attestation of results.
+func (a *attestations) AwaitsResults() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return time.Since(a.awaitedAt) < awaitedFor
 }
 
 // HearVoter takes the statement of the voter that holds the endorsement's seat, which the caller has authenticated.
@@ -172,6 +183,11 @@ func (a *attestations) attestedResults(size uint64) *attested {
 		if whole := o.forResults(); whole != nil {
 			return whole
 		}
+	}
+	if size > 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.awaitedAt = time.Now()
 	}
 	return nil
 }

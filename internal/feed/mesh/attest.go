@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// A voter tells the others its results after every block, since clients wait for that, but hashes its rows only every rowsEvery.
+	// A voter tells the others its rows and results every rowsEvery, and its results alone every resultsEvery if they ask.
 	// A row that changes twice in that time is hashed once, and neighbours share the nodes above them.
 	// So a voter for which that takes over a rowsShare of the time waits up to twice as long.
-	rowsEvery = 16 * time.Millisecond
-	rowsShare = 4
+	rowsEvery    = 16 * time.Millisecond
+	rowsShare    = 4
+	resultsEvery = 2 * time.Millisecond
 	// attestedStripes is how many of a learner's parents send it attestations, so that two may fail.
 	attestedStripes = 3
 )
@@ -30,6 +31,8 @@ type Attester interface {
 
 	// Endorse signs the results at the log's end, and perhaps its rows.
 	Endorse(rows bool) (verify.Statement, verify.Endorsement, bool)
+	// AwaitsResults reports whether a client has lately had to wait for an attestation of results. It must not block.
+	AwaitsResults() bool
 	// HearVoter takes what Endorse gave to the voter that holds the endorsement's seat.
 	HearVoter(s verify.Statement, by verify.Endorsement, rows bool)
 	// Attestation is the newest for the learners, and NextAttested is closed when there may be another.
@@ -44,7 +47,10 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 	retry := time.NewTimer(0)
 	for s.ctx.Err() == nil {
 		head, links := s.cfg.Log.Head(), s.opened.Load()
-		if head.Size != told.Size || links != opened {
+		var asked <-chan struct{}
+		if !rows && !s.resultsWanted() {
+			head.Next, asked = nil, s.askedForResults
+		} else if head.Size != told.Size || links != opened {
 			began := s.now()
 			if statement, by, ok := s.cfg.Log.Endorse(rows); ok {
 				told, opened = statement, links
@@ -56,6 +62,7 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 		retry.Reset(restTime)
 		select {
 		case <-head.Next:
+		case <-asked:
 		case <-retry.C:
 		case <-s.ctx.Done():
 		}
@@ -67,7 +74,10 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 func (s *sealer) tellEndorsed(m endorsed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, seat := range s.history().Membership().Seats {
+	for place, seat := range s.history().Membership().Seats {
+		if !m.Rows && !s.wantsResults(place) {
+			continue
+		}
 		l := s.linkTo(seat.Address)
 		if theirs := s.voterCallers[seat.Identity]; theirs != nil && theirs.ctx.Err() == nil && (l == nil || theirs.openedAt > l.openedAt) {
 			l = theirs
@@ -79,9 +89,8 @@ func (s *sealer) tellEndorsed(m endorsed) {
 }
 
 // greet takes note of a voter's lasting link, which shows itself by its first statement. Its others are for one question each.
+// The caller holds mu.
 func (s *sealer) greet(l *link) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	if l.called == "" && s.voterCallers[l.name()] != l {
 		s.voterCallers[l.name()] = l
 		s.opened.Add(1)
@@ -94,10 +103,47 @@ func (s *sealer) hearEndorsed(l *link, m endorsed) error {
 		return unexpected(m)
 	}
 	if seat, seated := s.history().Membership().SeatOf(l.name()); seated && seat == int(m.By.Seat) {
-		s.greet(l)
 		s.cfg.Log.HearVoter(m.Statement, m.By, m.Rows)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.greet(l)
+		if s.haste.Hear(s.now(), seat, m.Statement, s.cfg.Log.AwaitsResults() && s.asksForResults()) {
+			l.send(awaitResults{})
+		}
 	}
 	return nil
+}
+
+// asksForResults is false while a voter may be of a build that neither asks nor understands being asked.
+func (s *sealer) asksForResults() bool { return s.cfg.Log.Rules() >= verify.SixthRules }
+
+func (s *sealer) hearAwaitResults(l *link, m awaitResults) error {
+	if !l.voter() {
+		return unexpected(m)
+	}
+	if seat, seated := s.history().Membership().SeatOf(l.name()); seated {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.haste.Asked(s.now(), seat)
+		wait.Nudge(s.askedForResults)
+	}
+	return nil
+}
+
+// wantsResults needs mu.
+func (s *sealer) wantsResults(seat int) bool {
+	return !s.asksForResults() || s.haste.Wants(s.now(), seat)
+}
+
+func (s *sealer) resultsWanted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for seat := range verify.Seats {
+		if s.wantsResults(seat) {
+			return true
+		}
+	}
+	return false
 }
 
 // publish sends the learners an attestation for about each rowsEvery or each block, whichever is longer, while this voter seals and any of them asks.

@@ -12,17 +12,33 @@ import (
 
 // attester stands in for a replica. It has rules without attestations until a test says otherwise.
 type attester struct {
-	attests atomic.Bool
-	newest  atomic.Pointer[verify.Attestation] // a voter's own, or the last that a learner has heard
+	attests                atomic.Bool
+	awaits                 atomic.Bool
+	endorses               atomic.Bool
+	withRows, resultsAlone atomic.Int64 // the statements that it has heard
+
+	newest atomic.Pointer[verify.Attestation] // a voter's own, or the last that a learner has heard
 }
 
 func (a *attester) Attests() bool                            { return a.attests.Load() }
 func (a *attester) HearAttestation(heard verify.Attestation) { a.newest.Store(&heard) }
 func (a *attester) NextAttested() <-chan struct{}            { return nil }
 
-func (a *attester) HearVoter(verify.Statement, verify.Endorsement, bool) {}
+func (a *attester) AwaitsResults() bool { return a.awaits.Load() }
 
-func (a *attester) Endorse(bool) (_ verify.Statement, _ verify.Endorsement, ok bool) { return }
+func (a *attester) HearVoter(_ verify.Statement, _ verify.Endorsement, rows bool) {
+	if rows {
+		a.withRows.Add(1)
+	} else {
+		a.resultsAlone.Add(1)
+	}
+}
+
+func (n *testNode) Endorse(bool) (verify.Statement, verify.Endorsement, bool) {
+	head := n.Head()
+	seat, _ := head.Trust.History().Membership().SeatOf(n.cfg.Name)
+	return verify.Statement{Size: head.Size}, verify.Endorsement{Seat: uint8(seat)}, n.endorses.Load()
+}
 
 func (a *attester) Attestation() (verify.Attestation, bool) {
 	if newest := a.newest.Load(); newest != nil {
@@ -75,5 +91,21 @@ func TestALearnerHangsUpOnAFalseAttestation(t *testing.T) {
 	a.Results[0]++
 	if err := n.learner.takeAttestation(attestation{a}); !errors.Is(err, errForged) || n.newest.Load() != nil || n.attestation.Load() != nil {
 		t.Errorf("it was taken or relayed: %v", err)
+	}
+}
+
+func TestOnlyAVoterThatAwaitsResultsIsToldThemBetweenRows(t *testing.T) {
+	c := newCluster(t).running()
+	for _, v := range c.voters {
+		v.endorses.Store(true)
+	}
+	waiting, others := c.voters[0], c.voters[1:]
+	waiting.awaits.Store(true)
+	c.await("the voter that waits has results alone, and the others have rows", func() bool {
+		c.fill(1)
+		return waiting.resultsAlone.Load() > 10 && others[0].withRows.Load() > 10 && others[1].withRows.Load() > 10
+	})
+	if unasked := others[0].resultsAlone.Load() + others[1].resultsAlone.Load(); unasked > 0 {
+		t.Errorf("voters that wait for nothing were sent %d statements of results alone", unasked)
 	}
 }

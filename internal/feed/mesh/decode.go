@@ -41,6 +41,7 @@ var decoders = [tags]func(r *wire.Reader) message{
 	tagAuditReply: readAuditReply,
 
 	tagEndorsed:     readEndorsed,
+	tagAwaitResults: func(*wire.Reader) message { return awaitResults{} },
 	tagAttend:       func(r *wire.Reader) message { return attend(r.Bool()) },
 	tagAttestation:  readAttestation,
 	tagDelay:        func(r *wire.Reader) message { return delay(readMillis(r)) },

@@ -248,7 +248,7 @@ func FuzzDecode(f *testing.F) {
 	sealed := stripe.Split(stripe.Seal{End: 2, Code: stripe.Code{Data: 4, Total: 6, Offset: 19}}, block.payload()...)
 	for _, m := range []message{
 		hello{"a:1", true, 3}, handover(log.Handovers[0]), holding{1, 2, 3}, subscribe{5, 4, true}, chunk{sealed.Chunk(5), true},
-		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true, false}, fetch{1, 2, 3, false, true}, part{1, 2, block}, refusal{7}, delay(time.Second), nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},
+		want{idOf(&sealed.Seal), 3}, fetch{1, 2, 3, true, false}, fetch{1, 2, 3, false, true}, part{1, 2, block}, refusal{7}, delay(time.Second), awaitResults{}, nonce{Hops: 2}, census{{Name: "l", Size: 4, Lag: time.Second}},
 		enrol{Name: "l", Address: "l:1"}, complaint{"l", "m", true}, rosterHint{2, []roster.Member{{Name: "l", Address: "l:1", Place: 3}}},
 		notice{Reign: 2, Seat: 1}, cut{sealed.Seal, 7, 9, block.Certificate, block.Order}, shared{1, 2}, audit{9}, auditReply{block.Certificate, verify.Hash{1}, []verify.Hash{{2}}},
 	} {

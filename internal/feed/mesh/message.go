@@ -38,8 +38,9 @@ const (
 	tagAttend
 	tagAttestation
 	tagSignedCensus // This waits for rules 5.
-	tagDelay        // This and the next wait for rules 6.
+	tagDelay        // This and those after it wait for rules 6.
 	tagExactFetch
+	tagAwaitResults
 	tags
 )
 
@@ -121,6 +122,8 @@ type (
 		verify.Statement
 		By verify.Endorsement
 	}
+	// awaitResults asks another voter to endorse its results between its rows too, for a while.
+	awaitResults struct{}
 	// attend asks for the newest attestation and each later one, or for no more.
 	attend      bool
 	attestation struct{ verify.Attestation }
@@ -313,6 +316,8 @@ func (m endorsed) encode(w *wire.Writer) {
 	w.Bool(m.Rows)
 	*w = m.Append(*w, m.By)
 }
+
+func (awaitResults) encode(w *wire.Writer) { w.U8(tagAwaitResults) }
 
 func (m attend) encode(w *wire.Writer) {
 	w.U8(tagAttend)
