@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"tally/ledger"
+	"tally/verify"
 )
 
 // Approver reads the rule that holds for an account. Its Name is empty if there is none. As with [Reader.Query], two voters must agree.
@@ -41,4 +43,9 @@ func (r *Reader) Approvals(ctx context.Context, from uint64, fresh Freshness) (_
 		list = append(list, Waiting{w, approval, string(found.Entry.Attachment)})
 	}
 	return list, page.Next, nil
+}
+
+// WaitOf gives the entry in which a command waits under a submitter's reference, or zero. An empty submitter is the caller. Two voters agree on it.
+func (r *Reader) WaitOf(ctx context.Context, submitter, reference string, fresh Freshness) (entry uint64, _ Verified, _ error) {
+	return AskLedger[uint64](ctx, r, ledger.WaitOfQuery(verify.Owner(cmp.Or(submitter, r.owner())), reference), fresh)
 }

@@ -198,3 +198,22 @@ func (b *book) answerWaits(caller machine.Caller, from uint64) []byte {
 	})
 	return out
 }
+
+// WaitOfQuery asks in which entry a command waits under a reference of the submitter's owner. The answer is a uint64, and zero if none does. It needs version 6.
+func WaitOfQuery(submitter, text string) []byte {
+	w := newQuery(queryWaitOf)
+	w.Text(submitter)
+	w.Text(text)
+	return w
+}
+
+func (b *book) answerWaitOf(caller machine.Caller, submitter, text string) ([]byte, error) {
+	if err := checkReferenceQuery(caller, submitter, text); err != nil {
+		return nil, err
+	}
+	var entry uint64
+	if w := b.waitsByKey[b.referenceKey(submitter, text)]; w != nil {
+		entry = w.deadline.of
+	}
+	return fixed(entry)
+}

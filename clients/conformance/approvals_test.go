@@ -34,7 +34,10 @@ func TestAPaymentWaitsUntilItIsApprovedOrRejected(t *testing.T) {
 			t.Errorf("the approver's list is %q, and the sender's %q", got, want)
 		}
 
-		d.wantError("the sender's own approval", alice.approve(waits[0].Index), refused, "denied")
+		own := alice.approve(waits[0].Index)
+		if d.wantError("the sender's own approval", own, refused, "denied"); strings.Contains(own.Message, "with after") {
+			t.Errorf("an approval takes no after, and its refusal says: %s", own.Message)
+		}
 		booked := d.must(bob.approve(waits[0].Index)).Index
 		if again := d.must(alice.pay(bill)); !again.Duplicate || again.Index != booked {
 			t.Errorf("after its approval in entry %d, a resend gives %+v", booked, again)

@@ -1,4 +1,5 @@
 import { RefusedError, UnknownOutcomeError, WaitingError } from './errors.js';
+import { REFERENCED, RETRY } from './payment.js';
 import { Kind } from './tally/v1/common_pb.js';
 import type { Command } from './tally/v1/submit_pb.js';
 import { type Certificate, noteOf } from './verify/certificate.js';
@@ -76,7 +77,9 @@ export function conclude(entry: SavedEntry, result: Uint8Array): Receipt {
     default: {
       const why = code === 'displaced' ? 'this try does not name the last refusal of its reference' : 'the ledger refused the command';
       const leg = result.length > 2 && new Decoder(result, 10).u32();
-      throw new RefusedError(code, `${why}${leg ? ` at leg ${leg}` : ''}; to try its reference again, send it with after: ${entry.index}n`, new Receipt(entry, result));
+      // No other command takes after, and a refused approval ends no wait.
+      const advice = [REFERENCED, RETRY].includes(entry.command.data[1]) ? `; to try its reference again, send it with after: ${entry.index}n` : '';
+      throw new RefusedError(code, `${why}${leg ? ` at leg ${leg}` : ''}${advice}`, new Receipt(entry, result));
     }
   }
 }

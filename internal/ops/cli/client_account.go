@@ -136,7 +136,7 @@ func (a *app) findReferenceCommand() *cobra.Command {
 		Use:   "reference TEXT",
 		Short: "Find the entry that booked a reference",
 		Long: `Find the entry that booked a reference. The exit code is 4 if none did, or none under --date. It is 5 if the
-ledger has forgotten the references of that date and cannot know.`,
+ledger has forgotten the references of that date and cannot know, and 10 if a command waits for approval under it.`,
 		Example: "  tally find reference INV-17 --date 2027-01-05",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
@@ -147,7 +147,7 @@ ledger has forgotten the references of that date and cannot know.`,
 				}
 			}
 			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
-				found, err := r.FindReference(ctx, submitter, reference, fresh)
+				found, err := findBookedOrWaiting(ctx, r, submitter, reference, fresh)
 				if errors.Is(err, client.ErrForgotten) {
 					return withExit(exitUnknown, err)
 				} else if err != nil {

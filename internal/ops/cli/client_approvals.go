@@ -199,3 +199,21 @@ func (a *app) rejectCommand() *cobra.Command {
 		Use: "reject ENTRY", Short: "End the wait of a command, as its approver or its sender", Example: `  tally reject 57 --memo "wrong account"`,
 	}, cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Reject{Entry: p.number(0, "ENTRY")} })
 }
+
+// findBookedOrWaiting does not call a reference unbooked while an approver may still book it.
+func findBookedOrWaiting(ctx context.Context, r *client.Reader, submitter string, reference ledger.Reference, fresh client.Freshness) (client.Found, error) {
+	found, absent := r.FindReference(ctx, submitter, reference, fresh)
+	if !isAny(absent, client.ErrNotFound, client.ErrForgotten) {
+		return found, absent
+	}
+	switch entry, verified, err := r.WaitOf(ctx, submitter, reference.Text, fresh); {
+	case errors.Is(err, client.ErrInvalid): // Nothing waits before version 6 of the ledger.
+		return found, absent
+	case err != nil:
+		return found, fmt.Errorf("the reference was not found, and whether it waits for approval is not known: %w", err)
+	case entry != 0:
+		return found, entryView{FirstEntry: entry}.waiting()
+	default: // It may have been approved between the two reads.
+		return r.FindReference(ctx, submitter, reference, client.Freshness{MinIndex: max(fresh.MinIndex, verified.Index)})
+	}
+}

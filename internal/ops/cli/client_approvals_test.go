@@ -27,6 +27,8 @@ func TestAnIssueIsApprovedAndEveryRecordShowsBothNames(t *testing.T) {
 
 	issue := []string{"transfer", "1", "2", "50", "--reference", "ISSUE-1", "--memo", "first issue"}
 	entry, receipt := waits(issue...), filepath.Join(s.dir, "approval.json")
+	s.want(10, "waits in entry "+entry, "find", "reference", "ISSUE-1")
+	s.want(4, "is not booked", as("alice", "find", "reference", "ISSUE-1")...)
 	s.want(0, "first issue", as("carol", "approvals")...)
 	s.want(0, "Nothing waits", as("alice", "approvals")...)
 	s.want(4, "does not wait for your approval", as("alice", "approve", entry)...)
@@ -53,6 +55,7 @@ func TestAnIssueIsApprovedAndEveryRecordShowsBothNames(t *testing.T) {
 
 	s.want(4, "needs_approval", "approver", "1", "--remove")
 	s.MustRun(as("carol", "reject", waits("approver", "1", "--remove", "--reference", "RULE-2"))...)
+	s.want(4, "is not booked", "find", "reference", "RULE-2")
 	s.MustRun(as("carol", "approve", waits("approver", "1", "--remove", "--reference", "RULE-3"))...)
 	s.MustRun("transfer", "1", "2", "1")
 	s.wantBalance(2, 46)

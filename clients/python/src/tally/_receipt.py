@@ -3,6 +3,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ._errors import RefusedError, UnknownOutcomeError, WaitingError
+from ._payment import REFERENCED, RETRY
 from .v1.common_pb2 import KIND_COMMAND
 from .v1.submit_pb2 import Command
 from .verify.certificate import Certificate
@@ -79,5 +80,7 @@ def conclude(entry: SavedEntry, result: bytes) -> Receipt:
         why = "this try does not name the last refusal of its reference" if code == "displaced" else "the ledger refused the command"
         if leg := int.from_bytes(result[10:14]):
             why += f" at leg {leg}"
-        raise RefusedError(code, f"{why}; to try its reference again, send it with after={entry.position}", receipt)
+        if entry.command.data[1] in (REFERENCED, RETRY):  # No other command takes after, and a refused approval ends no wait.
+            why += f"; to try its reference again, send it with after={entry.position}"
+        raise RefusedError(code, why, receipt)
     return receipt

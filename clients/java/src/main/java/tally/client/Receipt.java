@@ -48,7 +48,11 @@ public final class Receipt {
           String why = code.equals("displaced") ? "this try does not name the last refusal of its reference" : "the ledger refused the command";
           long leg = result.size() > 2 ? in.skip(Long.BYTES).u32() : 0;
           why += leg == 0 ? "" : " at leg " + leg;
-          throw new RefusedException(code, why + "; to try its reference again, send it with after " + own, new Receipt(entry, result, own));
+          int operation = entry.command().byteAt(1);
+          if (operation == Commands.REFERENCED || operation == Commands.RETRY) { // No other command takes after, and a refused approval ends no wait.
+            why += "; to try its reference again, send it with after " + own;
+          }
+          throw new RefusedException(code, why, new Receipt(entry, result, own));
       }
     } catch (ProofException e) {
       throw new UnknownOutcomeException("entry " + own + " is saved, but its result cannot be read: " + e.getMessage(), entry.id());
