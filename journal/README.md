@@ -174,6 +174,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | **A design,** not yet built. |
 | [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |
 | [settlement-cycles](settlement-cycles.md) | Netting a range of the log, proving it, and settling it once | |
+| [iso-20022](iso-20022.md) | Paying a pain.001 as lines of a batch, reading XML on many cores, and camt.053 | |
 
 ## Operating
 

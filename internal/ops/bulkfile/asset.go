@@ -54,6 +54,10 @@ type units struct {
 	several  bool // The file has had another asset than the first.
 }
 
+func newUnits(t *table) units {
+	return units{table: t, accounts: map[string]*asset{}, holds: map[string]*asset{}, assets: map[string]*asset{}}
+}
+
 type openedRange struct {
 	first, count uint64
 	asset        *asset

@@ -1,4 +1,4 @@
-// Package bulkfile reads a file of the ledger's commands, as CSV or JSON Lines. It checks the whole file, and gives
+// Package bulkfile reads a file of the ledger's commands, as CSV, JSON Lines or pain.001. It checks the whole file, and gives
 // either every command or an error that names a line. Whatever could be read in two ways is refused.
 package bulkfile
 
@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
+	"time"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
@@ -40,6 +42,9 @@ type Format struct {
 	Total string
 	// Assets may be nil for a file that will not be paid. Its currencies are then not checked.
 	Assets Assets
+	// IBANs gives the accounts of a pain.001. Now, unless it is zero, stands for this machine's clock and zone, by which its payments must be due.
+	IBANs *IBANs
+	Now   time.Time
 	// NeedsReferences has a file that lacks both its total and a reference refused for both at once.
 	NeedsReferences bool
 	// KeepText lets the file be copied.
@@ -170,6 +175,9 @@ type builder struct {
 	references map[[16]byte]uint32 // the row of each, by its hash
 }
 
+// xmlStart does not take a CSV file's title, such as <May>, for XML.
+var xmlStart = regexp.MustCompile(`^<([?!]|([\w.-]+:)?Document\b|[\w.:-]+\s+xmlns)`)
+
 func (b *builder) read(in *bufio.Reader) error {
 	start, err := in.Peek(in.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -178,6 +186,8 @@ func (b *builder) read(in *bufio.Reader) error {
 	switch text := bytes.TrimSpace(start); {
 	case bytes.HasPrefix(text, []byte("PK\x03\x04")), bytes.HasPrefix(text, []byte("\xd0\xcf\x11\xe0")):
 		return errors.New("is a workbook; save its sheet as CSV")
+	case xmlStart.Match(text):
+		return readPain(in, start, b)
 	case bytes.HasPrefix(text, []byte("{")) && b.format.places(unit{}) != 0:
 		return errors.New("is JSON Lines, whose amounts are always in the ledger's smallest unit; --decimals is for CSV")
 	case len(text) == 0 || text[0] == '{' || text[0] == '[':

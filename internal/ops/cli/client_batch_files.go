@@ -45,7 +45,11 @@ Make corrections in the copy, and keep its references. In the original, a line w
 			return usageError("--name says what this file pays, such as payroll-2027-02: 1 to 64 letters, digits and . _ -, with a letter or digit first")
 		}
 		if extension := filepath.Ext(args[0]); output == "" {
-			output = strings.TrimSuffix(args[0], extension) + "." + name + extension
+			output = strings.TrimSuffix(args[0], extension) + "." + name
+			if strings.EqualFold(extension, ".xml") { // The copy of a pain.001 is CSV.
+				extension = ".csv"
+			}
+			output += extension
 		}
 		format.KeepText = true
 		var text bytes.Buffer
@@ -131,7 +135,7 @@ func (a *app) batchUnpaidCommand() *cobra.Command {
 		Use:   "unpaid FILE --batch NAME",
 		Short: "List the lines that a batch has not paid, as a file",
 		Long: `Print the lines of FILE that neither its batch nor an approver has booked, as they stand there and with their own control total.
-Correct them, and pay them with tally bulk under a new name. FILE and its flags are as the batch last had them.`,
+Those of a pain.001 are printed as CSV. Correct them, and pay them with tally bulk under a new name. FILE and its flags are as the batch last had them.`,
 		Example: "  tally batch unpaid suppliers.csv --batch suppliers-2027-01-05 --output rest.csv",
 		Args:    cobra.ExactArgs(1),
 	}

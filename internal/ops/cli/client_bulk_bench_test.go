@@ -28,13 +28,14 @@ func BenchmarkBulk(b *testing.B) {
 	for _, c := range []struct {
 		name   string
 		moving bool
-	}{{"references", false}, {"moving-lead", true}} {
+		write  func(*testing.B) []string
+	}{{"references", false, writePayroll}, {"moving-lead", true, writePayroll}, {"pain.001", false, writePain}} {
 		b.Run(c.name, func(b *testing.B) {
 			cluster := testcluster.Start(b, testcluster.Options{})
-			cluster.MustRun("open", "1", "--issuing")
-			cluster.MustRun("open", "1000", "--count", "100000")
+			cluster.MustRun("open", "1", "--issuing", "--asset", "EUR", "--decimals", "2")
+			cluster.MustRun("open", "1000", "--count", "100000", "--asset", "EUR")
 			sender := exec.CommandContext(b.Context(), logtest.Must(os.Executable()),
-				"bulk", writePayroll(b), "--batch", "may", "--decimals", "2", "--connection", cluster.UserDir("admin"))
+				append([]string{"bulk", "--batch", "may", "--connection", cluster.UserDir("admin")}, c.write(b)...)...)
 			sender.Args[0], sender.Stderr = "tally", os.Stderr
 			began, ended, moves := time.Now(), make(chan error, 1), 0
 			testkit.Must(b, sender.Start())
@@ -65,7 +66,7 @@ func BenchmarkBulk(b *testing.B) {
 }
 
 // writePayroll has a few payees that are far busier than the rest. It streams, since a child's peak of memory starts at its parent's.
-func writePayroll(b *testing.B) string {
+func writePayroll(b *testing.B) []string {
 	file := logtest.Must(os.Create(filepath.Join(b.TempDir(), "pay.csv")))
 	text, random := bufio.NewWriter(file), rand.New(rand.NewPCG(rand.Uint64(), 0))
 	payees := rand.NewZipf(random, 1.1, 10, 99_999)
@@ -78,7 +79,25 @@ func writePayroll(b *testing.B) string {
 	}
 	fmt.Fprintf(text, "Total,,%d.%02d\n", total/100, total%100)
 	testkit.Must(b, errors.Join(text.Flush(), file.Close()))
-	return file.Name()
+	return []string{file.Name()}
+}
+
+// writePain indents its payments, which take about 600 bytes each.
+func writePain(b *testing.B) []string {
+	file, table := logtest.Must(os.Create(filepath.Join(b.TempDir(), "pay.xml"))), filepath.Join(b.TempDir(), "ibans.csv")
+	iban := func(account uint64) string { return fmt.Sprintf("XA00%018d", account) }
+	rows := fmt.Appendf(nil, "iban,account\n%s,1\n", iban(1))
+	for account := uint64(1000); account < 101_000; account++ {
+		rows = fmt.Appendf(rows, "%s,%d\n", iban(account), account)
+	}
+	text, payees := bufio.NewWriter(file), rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 10, 99_999)
+	fmt.Fprintf(text, painHead, *bulkLines, fmt.Sprintf("%d.00", *bulkLines*125), time.Now().Format(time.DateOnly), iban(1))
+	for i := range *bulkLines {
+		fmt.Fprintf(text, painPayment, fmt.Sprintf("E2E-%09d", i), "125.00", iban(1000+payees.Uint64()), fmt.Sprint("invoice ", i))
+	}
+	fmt.Fprint(text, painTail)
+	testkit.Must(b, errors.Join(text.Flush(), file.Close(), os.WriteFile(table, rows, 0o600)))
+	return []string{file.Name(), "--ibans", table}
 }
 
 func countOutOfTurn(b *testing.B, cluster *testcluster.Cluster) (count int) {

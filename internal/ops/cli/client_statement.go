@@ -26,17 +26,19 @@ import (
 func (a *app) statementCommand() *cobra.Command {
 	var f readFlags
 	var since, until pointFlag
-	var output string
-	var overwrite bool
+	var output, ibanTable string
+	var overwrite, asCamt bool
 	var readIn verify.ClusterID
 	command := f.add(&cobra.Command{
 		Use:   "statement ACCOUNT",
-		Short: "Export an account's proved movements, as CSV or JSON",
+		Short: "Export an account's proved movements, as CSV, JSON or camt.053",
 		Long: `Export an account's movements, oldest first, with proved opening and closing balances. A statement has what is
 at or after --since and before --until, so one that starts where another ends neither repeats nor skips a line.
-It is CSV, or JSON with --json or an --output that ends in .json. tally verify checks the JSON offline.`,
+It is CSV, or JSON with --json or an --output that ends in .json. tally verify checks the JSON offline.
+With --camt or an --output that ends in .xml, it is ISO 20022's camt.053.`,
 		Example: `  tally statement 100 --since 2027-01-01 --until 2027-02-01 --output january.csv
-  tally statement 100 --output statement.json && tally verify statement.json`,
+  tally statement 100 --output statement.json && tally verify statement.json
+  tally statement 100 --since 2027-01-05 --until 2027-01-06 --ibans ibans.csv --output day.xml`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			query := client.StatementQuery{Until: until.point, ReadIn: readIn}
@@ -50,13 +52,25 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 			if err := checkStatementFlags(query, extension); err != nil {
 				return err
 			}
+			asCamt = asCamt || extension == ".xml"
+			if asCamt && (extension == ".csv" || extension == ".json" || a.json && output == "") || !asCamt && ibanTable != "" {
+				return usageError("--camt and --ibans are for camt.053, which is XML; give an --output that ends in .xml")
+			}
+			ibans, err := loadIBANs(ibanTable)
+			if err != nil {
+				return err
+			}
 			return a.withReaderFor(&f, func(r *client.Reader) error {
 				if err := cmp.Or(a.checkInLog(command.Context(), r, "--since", since.point), a.checkInLog(command.Context(), r, "--until", until.point)); err != nil {
 					return err
 				}
 				var summary client.StatementSummary
 				write := func(w io.Writer) (err error) {
-					summary, err = a.writeStatement(command.Context(), r, query, f.freshness(), w, extension == ".json" || a.json && extension != ".csv")
+					if asCamt {
+						summary, err = a.writeCamt(command.Context(), r, query, f.freshness(), w, ibans)
+					} else {
+						summary, err = a.writeStatement(command.Context(), r, query, f.freshness(), w, extension == ".json" || a.json && extension != ".csv")
+					}
 					return err
 				}
 				if output == "" {
@@ -75,6 +89,8 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 	flags := command.Flags()
 	flags.StringVarP(&output, "output", "o", "", "write to this `file` (default standard output)")
 	flags.BoolVar(&overwrite, "overwrite", false, "replace the file if it exists")
+	flags.BoolVar(&asCamt, "camt", false, "write ISO 20022's camt.053")
+	flags.StringVar(&ibanTable, "ibans", "", "camt.053: name accounts by the IBANs in this CSV `file`, which has the columns iban and account")
 	flags.Var(&since, "since", "start at this index, date or time (default the account's opening)")
 	addReadInFlag(command, &readIn)
 	flags.Var(&until, "until", "stop before this index, date or time (default now)")
@@ -84,7 +100,7 @@ It is CSV, or JSON with --json or an --output that ends in .json. tally verify c
 func checkStatementFlags(query client.StatementQuery, extension string) error {
 	switch since := query.Since.Time; {
 	case slices.Contains([]string{".xlsx", ".xls", ".ods", ".pdf"}, extension):
-		return usageError("a statement is CSV or JSON, and nothing would open it as %s; end its name in .csv", extension)
+		return usageError("a statement is CSV, JSON or XML, and nothing would open it as %s; end its name in .csv", extension)
 	case query.Until != nil && !since.IsZero() && since.Equal(query.Until.Time):
 		return usageError("a statement stops before --until, so this one would be empty; for one day, give the next day as --until")
 	}
@@ -112,28 +128,29 @@ func (a *app) checkInLog(ctx context.Context, r *client.Reader, flag string, at 
 	return nil // The read itself outlasts an outage, or reports it.
 }
 
-// writeStatement allows the timeout for each answer of a node, and not for the whole.
-func (a *app) writeStatement(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, out io.Writer, asJSON bool) (client.StatementSummary, error) {
+// readStatement allows the timeout for each answer of a node, and not for the whole.
+func (a *app) readStatement(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, visit func(client.Movement) error) (client.StatementSummary, error) {
 	bar := a.progress("reading entries", -1, false)
 	defer func() { _ = bar.Finish() }()
 	query.Patience = a.timeout
-	rows := bufio.NewWriterSize(out, 64<<10)
-	if asJSON {
-		query.Proof = out
-	} else {
-		_, _ = rows.WriteString(statementHeader)
-	}
 	count := 0
-	summary, err := r.Statement(ctx, query, fresh, func(m client.Movement) error {
+	return r.Statement(ctx, query, fresh, func(m client.Movement) error {
 		count++
 		if count%1000 == 0 {
 			_ = bar.Set(count)
 		}
-		if asJSON {
-			return nil
-		}
-		return writeStatementRow(rows, m)
+		return visit(m)
 	})
+}
+
+func (a *app) writeStatement(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, out io.Writer, asJSON bool) (client.StatementSummary, error) {
+	if asJSON {
+		query.Proof = out
+		return a.readStatement(ctx, r, query, fresh, func(client.Movement) error { return nil })
+	}
+	rows := bufio.NewWriterSize(out, 64<<10)
+	_, _ = rows.WriteString(statementHeader)
+	summary, err := a.readStatement(ctx, r, query, fresh, func(m client.Movement) error { return writeStatementRow(rows, m) })
 	if err != nil {
 		return summary, err
 	}
@@ -150,6 +167,19 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	if m.Lined {
 		at = m.Time.Format("2006-01-02T15:04:05.000Z")
 	}
+	_, reference := ledger.Unwrap(m.Step.Command)
+	fmt.Fprintf(w, "%d,%s", m.Index, id)
+	writeCell(w, m.Entry.Submitter)
+	writeCell(w, summarizeMovement(m))
+	fmt.Fprintf(w, ",%d,%d", m.Step.Change, m.Balance)
+	writeCell(w, statementMemo(m))
+	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
+	writeCell(w, reference.Text)
+	_, err := fmt.Fprintf(w, ",%s\n", numberCell(m.Counterparty))
+	return err
+}
+
+func statementMemo(m client.Movement) string {
 	memo := string(m.Entry.Attachment)
 	if !utf8.ValidString(memo) {
 		memo = excerpt(m.Entry.Attachment)
@@ -158,16 +188,7 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	} else if lost != nil {
 		memo = fmt.Sprintf("(%d bytes, lost)", lost.Size)
 	}
-	_, reference := ledger.Unwrap(m.Step.Command)
-	fmt.Fprintf(w, "%d,%s", m.Index, id)
-	writeCell(w, m.Entry.Submitter)
-	writeCell(w, summarizeMovement(m))
-	fmt.Fprintf(w, ",%d,%d", m.Step.Change, m.Balance)
-	writeCell(w, memo)
-	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
-	writeCell(w, reference.Text)
-	_, err := fmt.Fprintf(w, ",%s\n", numberCell(m.Counterparty))
-	return err
+	return memo
 }
 
 func numberCell(number *uint64) string {

@@ -1,0 +1,62 @@
+package camt
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tally/client"
+	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
+	"tally/ledger"
+	"tally/verify"
+)
+
+func noIBAN(uint64) string { return "" }
+
+func TestADayIsDatedByItsOwnLastMomentAndNoTextIsLost(t *testing.T) {
+	s := logtest.Must(New(7, ledger.Asset{Code: "EUR", Decimals: 2, Defined: true}, noIBAN))
+	defer s.Close()
+	day, long := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC), strings.Repeat("R", maxID+1)
+	paid := ledger.Referenced{Reference: ledger.Reference{Text: long}, Command: ledger.Transfer{From: 7, To: 8, Amount: 105}}
+	testkit.Must(t, s.Add(client.Movement{Lined: true, Time: day, Step: ledger.Step{Command: ledger.Hold{}}}, "hold", ""))
+	testkit.Must(t, s.Add(client.Movement{Lined: true, Time: day, Step: ledger.Step{Command: paid, Change: -105}, Counterparty: new(uint64(8))}, "pay", strings.Repeat("é", maxLine)+"<&\x00"))
+	var out strings.Builder
+	testkit.Must(t, s.Finish(&out, verify.ClusterID{}, client.StatementSummary{SinceTime: day, UntilTime: day.AddDate(0, 0, 1), Opening: 100, Closing: -5}, false, day.AddDate(0, 1, 0)))
+	for _, want := range []string{
+		`OPBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">1.00</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-05<`,
+		`CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0.05</Amt><CdtDbtInd>DBIT</CdtDbtInd><Dt><Dt>2027-01-05<`,
+		"<DbtrAcct><Id><Othr><Id>7<", "<CdtrAcct><Id><Othr><Id>8<", "<EndToEndId>NOTPROVIDED<", "<AddtlTxInf>" + long, "é</Ustrd><Ustrd>&lt;&amp;\uFFFD<", "<Ntry>",
+	} {
+		if strings.Count(out.String(), want) != 1 {
+			t.Errorf("want %s once in:\n%s", want, &out)
+		}
+	}
+}
+
+func TestWhatTheSchemaCannotHoldIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		asset   ledger.Asset
+		closing int64
+		toNow   bool
+		want    string
+	}{
+		{ledger.Asset{Code: "EURC", Defined: true}, 1, true, "three letters"},
+		{ledger.Asset{Code: "EUR"}, 1, true, "none on record"},
+		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 100, true, "0.00000100 is not rounded"},
+		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 1000, true, "<nil>"},
+		{ledger.Asset{Code: "JPY", Defined: true}, 1e18, true, "18 digits"},
+		{ledger.Asset{Code: "JPY", Defined: true}, 1, false, "needs a date"},
+	} {
+		var out strings.Builder
+		s, err := New(7, c.asset, noIBAN)
+		if err == nil {
+			err = s.Finish(&out, verify.ClusterID{}, client.StatementSummary{Closing: c.closing}, c.toNow, time.Unix(1e9, 0))
+			s.Close()
+		}
+		if !strings.Contains(fmt.Sprint(err), c.want) || err != nil && out.Len() > 0 {
+			t.Errorf("%+v gives %v, and %d bytes", c, err, out.Len())
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/bulkfile"
+	"tally/internal/ops/camt"
+)
+
+// writeCamt writes nothing until the whole statement is proved.
+func (a *app) writeCamt(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, out io.Writer, ibans *bulkfile.IBANs) (summary client.StatementSummary, _ error) {
+	asking, cancel := a.deadline(ctx)
+	defer cancel()
+	asset, _, err := r.AssetOf(asking, query.Account, fresh)
+	if err != nil {
+		return summary, fmt.Errorf("read the asset of account %d: %w", query.Account, err)
+	}
+	statement, err := camt.New(query.Account, asset, ibans.Of)
+	if err != nil {
+		return summary, err
+	}
+	defer statement.Close()
+	summary, err = a.readStatement(ctx, r, query, fresh, func(m client.Movement) error { return statement.Add(m, summarizeMovement(m), statementMemo(m)) })
+	if err != nil {
+		return summary, err
+	}
+	return summary, statement.Finish(out, r.Trust().History().Cluster(), summary, query.Until == nil, time.Now())
+}
