@@ -45,6 +45,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-takeover-in-two-trips](a-takeover-in-two-trips.md) | The followers' joint proposal, and what else a failover cost | |
 | [one-durable-step](one-durable-step.md) | Tickets and named batches, so that a receipt waits for one sync and one call to a notary | |
 | [voting-before-applying](voting-before-applying.md) | A voter votes while its applying lags | |
+| [voting-over-a-gap](voting-over-a-gap.md) | A voter that is far behind votes at the log's end while it copies | |
 | [a-larger-id-window](a-larger-id-window.md) | A larger id window, and a quicker start | |
 | [paced-time](paced-time.md) | Why entries are dated by running time, and not by two clocks | |
 

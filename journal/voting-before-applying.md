@@ -12,7 +12,7 @@ The voter then fell behind its peers' lanes, turned to the feed, and could vote 
 | **Let the blocks wait in memory, up to an eighth of it or 2 GiB** | Chosen. They are in the journal already, which is released only behind the applying, so a crash loses none and no format changes. |
 | Keep only their places in the journal | Not built. A start reads the whole journal into memory, so that would be the bound anyway. |
 | Slow the log to its slowest voter | Not built. One starved host would then set everybody's latency. |
-| Let the core jump to the log's end, with only the ids of the gap | Not built: see below. |
+| Let the core jump to the log's end, with only the ids of the gap | Built [later](voting-over-a-gap.md). |
 
 Our first version let any voter use that room. That is wrong when two are slow: the log would run a minute ahead of the second voter's results, and every confirmed read with it.
 So each status says whether its voter is behind. A queue grows only while no peer is, and for at most 30 s in which a peer is away. Otherwise it holds its length, and the log goes at the pace of the applying. That needs rules 6.

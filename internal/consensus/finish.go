@@ -20,6 +20,9 @@ type Unfinished struct {
 	Left uint64
 	// Unslotted are those of them that can be put in order.
 	Unslotted Unslotted
+	// PastGap is the log's size after the journal's last vote, if a gap lies before that, and otherwise zero.
+	// Those votes can be finished only on a log that has the gap's entries.
+	PastGap uint64
 }
 
 // Finish replays a journal as a start does. It needs only the Trust, Order, IDs and Verify of cfg.
@@ -29,6 +32,8 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 	if err != nil {
 		return u, err
 	}
+	bridges := c.bridges.replayed
+	c.bridges.replayed = nil
 	c.advance()
 	for _, commit := range c.out.Commits {
 		if commit.Block != nil {
@@ -48,6 +53,11 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 	}
 	top := c.linkAt(len(c.chain))
 	u.Left, u.Unslotted = c.countLeft(top.order), c.unslotted(top, records)
+	c.window.truncate(top.tail.Size) // The unslotted entries have left their ids there.
+	c.bridges.replayed = bridges
+	if c.advance(); c.HasGap() {
+		u.PastGap = c.linkAt(len(c.chain)).tail.Size
+	}
 	return u, nil
 }
 

@@ -66,13 +66,22 @@ func (c *Core) retell(seat int) {
 // proveBase sends the last certificate to each peer that may lack it. This voter's status tells them that it is ahead, so they wait,
 // and they may be unable to call its feed. But one of them signed that slot, and so has all else in its journal (R5).
 // If that one has forgotten it, this finds it out, provided that there are counts (R9).
+// The same goes for the end of each gap, which that signer can fill only once it has the certificate.
 func (c *Core) proveBase() {
+	for _, cert := range c.bridges.gaps {
+		c.prove(cert)
+	}
+	c.prove(c.proof)
+}
+
+func (c *Core) prove(cert verify.Certificate) {
+	at := position.Of(cert.Tail)
 	for seat, s := range c.members.Seats {
-		if seat == c.me || c.fresh(seat) && !c.peers[seat].status.Certified.Before(c.base.order.next) || !c.guard.Counting() || c.proof.Cluster != c.cluster {
+		if seat == c.me || c.fresh(seat) && at.Before(c.peers[seat].status.Certified) || !c.guard.Counting() || cert.Cluster != c.cluster {
 			continue
 		}
-		for _, signature := range c.proof.Signatures {
-			c.send(s.Identity, Signature{position.Of(c.proof.Tail), c.proof.Chain, signature})
+		for _, signature := range cert.Signatures {
+			c.send(s.Identity, Signature{at, cert.Chain, signature})
 		}
 	}
 }

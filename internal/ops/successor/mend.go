@@ -241,6 +241,9 @@ func (e *recoveredLog) replayRemains(stretches []*held) []*held {
 			e.owe(e.frontier.Size()+1, fmt.Errorf("%s has votes in %s, which cannot be replayed: %w", m.name, m.Folder, err))
 			continue
 		}
+		if u.PastGap > 0 {
+			e.owe(u.PastGap, fmt.Errorf("%s has signed up to %d entries, but it had yet to copy some from index %d on; fence a node that has those, and the rest are kept too", m.name, u.PastGap, h.end()))
+		}
 		if m.JournalDamaged && (u.Left > 0 || len(u.Unslotted.Runs) > 0) {
 			signed := h.end() + u.Left
 			longer := h.withUnslotted(h.beforeClaim(u.Unslotted))

@@ -117,14 +117,38 @@ func (n *stopped) salvageFolder(folder string, from *uint64, wantsVotes bool) (r
 	if records, err = r.records(); err != nil || len(records) == 0 || n.store.LacksIDs() {
 		return r, voted, err
 	}
+	r.IDs, err = n.idsBearingOn(records, last)
+	return r, voted, err
+}
+
+func (n *stopped) idsBearingOn(records []consensus.Record, last store.Ending) (ids []verify.ID, err error) {
 	bears := consensus.BearingOn(records)
 	err = n.store.IDsAfter(last.Certificate.Forgotten, func(k store.Known) error {
 		if bears(k.ID) {
-			r.IDs = append(r.IDs, k.ID)
+			ids = append(ids, k.ID)
 		}
 		return nil
 	})
-	return r, voted, err
+	return ids, err
+}
+
+// keepVotesPastGap treats the journal of a voter that voted ahead of its log as remains, since it too counts only once the gap is filled.
+func (n *stopped) keepVotesPastGap(s *Survivor, last store.Ending) error {
+	r := Remains{Folder: n.Data}
+	err := n.store.Replay(func(_ store.Position, raw []byte) error {
+		r.Journal = append(r.Journal, slices.Clone(raw))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	records, err := r.records()
+	if err != nil {
+		return err
+	}
+	r.IDs, err = n.idsBearingOn(records, last)
+	s.Remains = append(s.Remains, r)
+	return err
 }
 
 // recentIDs is for how many entries a file has the ids, unless more are asked for. A start replays about so many at most.

@@ -45,3 +45,32 @@ func TestAVoterThatAppliesNothingStaysInTheQuorumAndLosesNothingInACrash(t *test
 		return nil
 	})
 }
+
+func TestAVoterThatHasMissedMessagesAndAppliesNothingCarriesTheLog(t *testing.T) {
+	t.Parallel()
+	released := filepath.Join(t.TempDir(), "released")
+	hangs := counter.Flag + "hangs=" + released
+	c := testcluster.Start(t, testcluster.Options{Machine: counter.Name, Args: []string{counter.Flag + "sound"}})
+	a, slow := c.Voters[0], c.Voters[1]
+	slow.Stop()
+	user, missed := c.Client("admin"), client.Command{ID: client.NewID(), Data: []byte("odd")}
+	first, err := user.Submit(c.Context(), missed)
+	testkit.Must(t, err)
+	c.Fill(3000, 100)
+	c.Voters[2].Stop()
+	for range 2 { // The second start has only its journal to go by.
+		slow.Start(hangs)
+		c.Fill(100, 100)
+		again, err := c.Client("admin").Submit(c.Context(), missed)
+		if testkit.Must(t, err); again.Index != first.Index {
+			t.Errorf("a resend got index %d, and the receipt has %d", again.Index, first.Index)
+		}
+		slow.AwaitOwnAlarm("voter_applying_behind")
+		slow.Kill()
+	}
+	slow.Start(hangs)
+	load := c.StartLoad()
+	testkit.Must(t, os.WriteFile(released, nil, 0o600))
+	slow.AwaitCleared("voter_applying_behind")
+	load.Finish(a, slow)
+}

@@ -29,7 +29,7 @@ func (w *world) heal() []string {
 	w.net.heal(w)
 	w.healNotaries()
 	for _, m := range w.machines {
-		m.syncTime, m.crashAfter, m.skew, m.off = ms, 0, 0, m.twin
+		m.syncTime, m.crashAfter, m.skew, m.off, m.unfed = ms, 0, 0, m.twin, false
 		if m.process != nil {
 			m.pausedUntil = 0
 		}
