@@ -24,7 +24,7 @@ It made a payment, verified the receipt, and replaced a voter. Every command wor
 | `b2` in "seat b" | Only the tour said that a seat keeps its first voter's name. | in the concepts and the runbook |
 
 It met one fault in the product, in both of two runs. Just after `tally credentials revoke`, notaries raise `credential_unusable`, and advise copying files.
-The alarm is false: in the run that was timed, it cleared by itself after a second. The trial changed no code.
+The alarm was false, and cleared by itself after a second. It has since been [fixed](bugs/newcomer-2.md).
 
 ## Finding the place for a change
 

@@ -159,3 +159,26 @@ func TestEarlierReleasesCanOpenAnAuthorityOnlyUntilItsClusterListsKeys(t *testin
 		}
 	}
 }
+
+func TestARevocationThatIsPassedOnMakesNoCAFileOld(t *testing.T) {
+	f := newFixture(t)
+	node, alice, bob := f.load("node"), f.load("alice"), f.load("bob")
+	putBack := f.snapshot(CAFile)
+	f.revoke("alice")
+	newer := f.snapshot(CAFile)
+	trust, err := f.Trust()
+	testkit.Must(t, err)
+	putBack()
+
+	Enforce(node, trust.Revoked)
+	testkit.Must(t, node.Reload())
+	testkit.WantMessage(t, f.accepts(node, alice), "revoked")
+	testkit.Must(t, f.accepts(node, bob))
+
+	// Once the node's own file has had the revocation, a file without it is an old one, whoever else repeats it.
+	newer()
+	testkit.Must(t, node.Reload())
+	putBack()
+	Enforce(node, trust.Revoked)
+	testkit.WantMessage(t, node.Reload(), "older than one seen before")
+}

@@ -46,6 +46,8 @@ type material struct {
 	digest               string
 	logged               Trust
 	stated               Trust // the file and the log together
+	// passedOn are revocations that another holder has shown, and that neither the file nor the log has had yet.
+	passedOn Revocations
 	// judge holds all that was learned so far, from those and from earlier CA files.
 	judge *judge
 }
@@ -54,6 +56,7 @@ type material struct {
 func (m *material) with(known, logged Trust) *material {
 	next := *m
 	next.logged, next.stated, next.judge = logged, m.file.Then(logged), newJudge(known)
+	next.passedOn = m.passedOn.beyond(next.stated.Revoked)
 	// Until the log has a say, the digest is the one that the previous release reports.
 	if !logged.IsEmpty() {
 		next.digest = next.stated.Digest()
@@ -100,7 +103,7 @@ func (c *Credentials) read() (*material, error) {
 				return nil, err
 			}
 		}
-		known, logged = old.judge.Trust, old.logged
+		known, logged, m.passedOn = old.judge.Trust, old.logged, old.passedOn
 	}
 	if m.file, m.digest, err = parseCAFile(m.caPEM); err != nil {
 		return nil, fmt.Errorf("CA file %s: %w", c.caPath, err)
@@ -150,7 +153,7 @@ func (c *Credentials) reload() {
 		c.problem = fmt.Errorf("credential file %s now names %s, but the process runs as %s", c.credentialPath, id, c.identity)
 	default:
 		c.current = next
-		if lack := next.stated.lacks(next.judge.Trust); lack != "" {
+		if lack := next.stated.Then(Trust{Revoked: next.passedOn}).lacks(next.judge.Trust); lack != "" {
 			c.problem = fmt.Errorf("CA file %s is older than one seen before, which stays in force: it %s", c.caPath, lack)
 		}
 	}

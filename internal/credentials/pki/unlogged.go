@@ -3,17 +3,20 @@ package pki
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"maps"
 	"path/filepath"
 	"slices"
 )
 
 // None of these functions is a method of Credentials, since those are part of the client's public API.
 
-// Enforce puts revocations in force that the log does not hold yet.
+// Enforce puts revocations in force that the log does not hold yet. A CA file that has never had them is not old for lacking them.
 func Enforce(c *Credentials, revoked Revocations) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.current = c.current.with(c.current.judge.Then(Trust{Revoked: revoked}), c.current.logged)
+	next := *c.current
+	next.passedOn = next.passedOn.With(revoked.beyond(next.judge.Revoked))
+	c.current = next.with(next.judge.Then(Trust{Revoked: revoked}), next.logged)
 	c.reload()
 }
 
@@ -40,6 +43,13 @@ func (r Revocations) Include(others Revocations) bool {
 		}
 	}
 	return true
+}
+
+// beyond returns those that others lack.
+func (r Revocations) beyond(others Revocations) Revocations {
+	rest := maps.Clone(r)
+	maps.DeleteFunc(rest, func(serial string, at int64) bool { return others[serial] >= at })
+	return rest
 }
 
 func (r Revocations) addList(list *x509.RevocationList) {
