@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tally/internal/credentials/enrol"
 	"tally/internal/credentials/pki"
 	"tally/internal/node/config"
 	"tally/internal/ops/operator"
@@ -33,7 +32,7 @@ func hasSite(command *cobra.Command) bool {
 }
 
 // withSite runs a credentials subcommand on the open folder.
-func withSite(run func(ctx context.Context, s *site.Site, dir string, args []string) error) func(*cobra.Command, []string) error {
+func (a *app) withSite(run func(ctx context.Context, s site.Session, dir string, args []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		dir := command.Flag("dir").Value.String()
 		s, err := site.Open(dir)
@@ -41,7 +40,7 @@ func withSite(run func(ctx context.Context, s *site.Site, dir string, args []str
 			return fmt.Errorf("--dir: %w", err)
 		}
 		defer s.Close()
-		return run(command.Context(), s, dir, args)
+		return run(command.Context(), a.session(s, dir), dir, args)
 	}
 }
 
@@ -58,17 +57,24 @@ func (a *app) issueCommand() *cobra.Command {
 		Example: `  tally credentials issue alice --role client --dir bank
   tally credentials issue branch-2 --role learner --address branch-2.example:7400 --dir bank`,
 		Args: cobra.ExactArgs(1),
-		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, args []string) (err error) {
+		RunE: a.withSite(func(ctx context.Context, s site.Session, dir string, args []string) (err error) {
 			holder.Name = args[0]
 			if holder.Roles, err = pki.ParseRoles(roles...); err != nil {
 				return withExit(exitUsage, err)
 			}
-			folder, err := a.issue(ctx, s, dir, holder)
+			issued, err := s.IssueAndList(ctx, holder)
 			if err != nil {
 				return err
 			}
-			return a.print(map[string]any{"name": holder.Name, "roles": holder.Roles.Names(), "folder": folder}, func(w io.Writer) {
-				fmt.Fprintf(w, "Issued %s. Hand over the folder %s; it holds a private key.\n", holder.Identity, plain(folder))
+			switch {
+			case issued.Untold == nil, errors.Is(issued.Untold, operator.ErrCannotLog):
+			case s.Listing():
+				fmt.Fprintf(a.stderr, "The log could not be asked. It lists this key at its first use, unless %s turns out to have another holder.\n", plain(holder.Name))
+			default:
+				fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
+			}
+			return a.print(map[string]any{"name": holder.Name, "roles": holder.Roles.Names(), "folder": issued.Folder}, func(w io.Writer) {
+				fmt.Fprintf(w, "Issued %s. Hand over the folder %s; it holds a private key.\n", holder.Identity, plain(issued.Folder))
 			})
 		}),
 	}
@@ -77,51 +83,6 @@ func (a *app) issueCommand() *cobra.Command {
 	command.Flags().StringVar(&holder.Notary, "notary", "", "HOST:PORT of a voter's notary")
 	lifetimeFlag(command, &holder.Lifetime)
 	return command
-}
-
-// issue asks the log first, since the folder may be an old copy, and has it list the key afterwards.
-func (a *app) issue(ctx context.Context, s *site.Site, dir string, holder site.Holder) (string, error) {
-	if err := config.CheckHolder(holder.Identity, holder.Address); err != nil {
-		return "", err
-	}
-	untold := a.tell(ctx, s, dir)
-	if errors.Is(untold, pki.ErrOldCopy) {
-		return "", untold
-	}
-	if err := s.CheckIssue(holder); err != nil {
-		return "", err
-	}
-	if untold == nil {
-		untold = a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, _ connection, cluster *operator.Operator) error {
-			return s.Claim(ctx, cluster, holder)
-		})
-	}
-	switch {
-	case errors.Is(untold, site.ErrNameTaken), errors.Is(untold, operator.ErrNameTaken), errors.Is(untold, enrol.ErrUsedName):
-		return "", untold
-	case untold == nil, errors.Is(untold, operator.ErrCannotLog), holder.SameHolder, !holder.Roles.Has(pki.OfOwner):
-	case delegated(s), !s.Listing():
-		return "", fmt.Errorf("the log cannot be asked whether a client named %s has enrolled, whose accounts this one would own; "+
-			"try again once it runs, or add --same-holder: %w", holder.Name, untold)
-	}
-	folder, err := s.Issue(holder)
-	if err != nil {
-		return "", err
-	}
-	if untold == nil {
-		untold = a.tell(ctx, s, dir)
-	}
-	if last := s.Issued()[len(s.Issued())-1]; !last.Revoked.IsZero() {
-		return "", enrol.UsedName(holder.Name)
-	}
-	switch {
-	case untold == nil, errors.Is(untold, operator.ErrCannotLog):
-	case s.Listing():
-		fmt.Fprintf(a.stderr, "The log could not be asked. It lists this key at its first use, unless %s turns out to have another holder.\n", plain(holder.Name))
-	default:
-		fmt.Fprintf(a.stderr, "The log could not be asked whether %s is in use. Once it runs: tally credentials publish --dir %s\n", plain(holder.Name), plain(dir))
-	}
-	return folder, nil
 }
 
 func alsoNamedFlag(command *cobra.Command, hosts *[]string) {
@@ -141,7 +102,7 @@ func (a *app) listCredentialsCommand() *cobra.Command {
 		Short:   "List the certificates issued",
 		Example: "  tally credentials list --dir bank",
 		Args:    cobra.NoArgs,
-		RunE: withSite(func(_ context.Context, s *site.Site, _ string, _ []string) error {
+		RunE: a.withSite(func(_ context.Context, s site.Session, _ string, _ []string) error {
 			return a.print(s.Issued(), func(w io.Writer) { printIssued(w, s.Issued()) })
 		}),
 	}
@@ -172,7 +133,7 @@ func (a *app) renewCommand() *cobra.Command {
 		Example: `  tally credentials renew a b c --dir bank
   tally credentials renew --all --dir bank
   tally credentials renew branch-2 --address nice.example:7400 --dir bank`,
-		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, names []string) error {
+		RunE: a.withSite(func(ctx context.Context, s site.Session, dir string, names []string) error {
 			if all == (len(names) > 0) || lifetime <= 0 {
 				return usageError("give either names or --all, and a positive lifetime")
 			}
@@ -180,7 +141,7 @@ func (a *app) renewCommand() *cobra.Command {
 				return usageError("--address takes a HOST:PORT, and the name of one node")
 			}
 			// A holder whom the log has revoked is left out. If the log cannot be asked, that holder's renewal is revoked from its start.
-			untold := a.tell(ctx, s, dir)
+			untold := s.Tell(ctx)
 			if errors.Is(untold, pki.ErrOldCopy) {
 				return untold
 			}
@@ -188,7 +149,7 @@ func (a *app) renewCommand() *cobra.Command {
 				s.Locate(names[0], address)
 			}
 			s.AlsoName(hosts)
-			if all && delegated(s) {
+			if all && s.Delegated() {
 				fmt.Fprintln(a.stderr, leftOut)
 			}
 			folders, err := s.Renew(lifetime, names...)
@@ -196,9 +157,9 @@ func (a *app) renewCommand() *cobra.Command {
 				return err
 			}
 			if untold == nil {
-				untold = a.tell(ctx, s, dir)
+				untold = s.Tell(ctx)
 			}
-			if untold != nil && !errors.Is(untold, operator.ErrCannotLog) && delegated(s) {
+			if untold != nil && !errors.Is(untold, operator.ErrCannotLog) && s.Delegated() {
 				fmt.Fprintf(a.stderr, "Only this folder knows of the renewal. Once the log runs: tally credentials publish --dir %s\n", plain(dir))
 			}
 			return a.print(map[string]any{"folders": folders}, func(w io.Writer) {

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,15 +18,23 @@ import (
 	"tally/internal/ops/site"
 )
 
-// maxTelling bounds a change's way to the log where the files alone are enough, so that a stopped cluster costs little.
-const maxTelling = 20 * time.Second
-
 // errNoAdmin marks a machine from which no cluster can be asked.
 var errNoAdmin = errors.New("there are no admin's settings here")
 
+// session joins the operator's folder to its cluster.
+func (a *app) session(s *site.Site, dir string) site.Session {
+	return site.Session{
+		Site:    s,
+		AsAdmin: func(ctx context.Context, use site.AdminCall) error { return a.asFoldersAdmin(ctx, s, dir, use) },
+		OnRefused: func(name string) {
+			fmt.Fprintf(a.stderr, "The log gives the name %s to another holder, so this folder's key for it was never valid, and is now revoked.\n", plain(name))
+		},
+	}
+}
+
 // asFoldersAdmin runs use against the cluster of the operator's folder: as the folder's own admin if that is still
 // there, and otherwise by the connection settings in force.
-func (a *app) asFoldersAdmin(ctx context.Context, s *site.Site, dir string, use func(context.Context, connection, *operator.Operator) error) error {
+func (a *app) asFoldersAdmin(ctx context.Context, s *site.Site, dir string, use site.AdminCall) error {
 	if admin := site.UserDir(dir, site.Admin); exists(filepath.Join(admin, config.ConnectionFile)) && exists(filepath.Join(admin, config.CredentialFile)) {
 		a.connectionPath = cmp.Or(a.connectionPath, admin)
 	}
@@ -37,48 +44,17 @@ func (a *app) asFoldersAdmin(ctx context.Context, s *site.Site, dir string, use 
 		return fmt.Errorf("%w: %s does not exist", errNoAdmin, path)
 	}
 	return a.asAdmin(ctx, func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		if err := checkLineage(s, c); err != nil {
+		if err := s.CheckLineage(c.Credentials); err != nil {
 			return fmt.Errorf("%w in %s", err, dir)
 		}
 		s.Suggest(c.Settings)
-		return use(ctx, c, cluster)
+		return use(ctx, c.Party, cluster)
 	})
-}
-
-func checkLineage(s *site.Site, c connection) error {
-	if trust, err := s.Trust(); err != nil || trust.Lineage() != c.Credentials.Trust().Lineage() {
-		return errors.Join(err, errors.New("the connection settings are not of the cluster"))
-	}
-	return nil
 }
 
 func exists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
-}
-
-// online is asFoldersAdmin for a folder that must first learn what the log says, since it may be an old copy.
-func (a *app) online(ctx context.Context, s *site.Site, dir string, use func(context.Context, *operator.Operator) error) error {
-	return a.asFoldersAdmin(ctx, s, dir, func(ctx context.Context, c connection, cluster *operator.Operator) error {
-		// A rotation waits for this admin too. If the refresh fails, so does what follows, with its reason.
-		c.Keeper.RefreshBriefly()
-		if err := s.Learn(c.Credentials.Logged()); err != nil {
-			return err
-		}
-		known := len(s.Refused())
-		err := use(ctx, cluster)
-		for _, name := range s.Refused()[known:] {
-			fmt.Fprintf(a.stderr, "The log gives the name %s to another holder, so this folder's key for it was never valid, and is now revoked.\n", plain(name))
-		}
-		return err
-	})
-}
-
-// tell logs the folder's changes, and takes over the log's, if that can be done soon.
-func (a *app) tell(ctx context.Context, s *site.Site, dir string) error {
-	ctx, cancel := context.WithTimeout(ctx, maxTelling)
-	defer cancel()
-	return a.online(ctx, s, dir, s.Publish)
 }
 
 // spreading says how a change reaches everybody, given what came of telling the log.
@@ -98,8 +74,8 @@ func (a *app) delegateCommand() *cobra.Command {
 revoking need no operator's folder. Run it again after replacing voters; every enrolled holder then renews by itself.`,
 		Example: "  tally credentials delegate --dir bank",
 		Args:    cobra.NoArgs,
-		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, _ []string) error {
-			return a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error {
+		RunE: a.withSite(func(ctx context.Context, s site.Session, dir string, _ []string) error {
+			return s.Online(ctx, func(ctx context.Context, cluster *operator.Operator) error {
 				generation, voters, err := s.Delegate(ctx, cluster)
 				if err != nil {
 					return err
@@ -115,11 +91,6 @@ revoking need no operator's folder. Run it again after replacing voters; every e
 	}
 }
 
-func delegated(s *site.Site) bool {
-	trust, _ := s.Trust() // opening the folder has read it
-	return len(trust.Issuers) > 0
-}
-
 func (a *app) rotateCommand() *cobra.Command {
 	var force bool
 	finish := &cobra.Command{
@@ -127,8 +98,8 @@ func (a *app) rotateCommand() *cobra.Command {
 		Short:   "Stop trusting the old CA keys, once every holder has renewed",
 		Example: "  tally credentials rotate-ca finish --dir bank",
 		Args:    cobra.NoArgs,
-		RunE: withSite(func(ctx context.Context, s *site.Site, dir string, _ []string) error {
-			if delegated(s) {
+		RunE: a.withSite(func(ctx context.Context, s site.Session, dir string, _ []string) error {
+			if s.Delegated() {
 				return a.finishOnline(ctx, s, dir, force)
 			}
 			return a.finishByFiles(ctx, s, dir, force)
@@ -140,33 +111,33 @@ func (a *app) rotateCommand() *cobra.Command {
 		Short:   "Make new CA keys, and trust them beside the old ones",
 		Example: "  tally credentials rotate-ca begin --dir bank",
 		Args:    cobra.NoArgs,
-		RunE:    withSite(a.beginRotation),
+		RunE:    a.withSite(a.beginRotation),
 	}
 	return parent("rotate-ca", "Replace the certificate authorities' keys, in steps that fail no request", begin, finish)
 }
 
 const rotationEnded = "That ends the rotation."
 
-func (a *app) beginRotation(ctx context.Context, s *site.Site, dir string, _ []string) error {
-	if !delegated(s) {
-		if err := a.tell(ctx, s, dir); errors.Is(err, pki.ErrOldCopy) {
+func (a *app) beginRotation(ctx context.Context, s site.Session, dir string, _ []string) error {
+	if !s.Delegated() {
+		if err := s.Tell(ctx); errors.Is(err, pki.ErrOldCopy) {
 			return err
 		}
 	}
-	if !delegated(s) { // the log may have just said otherwise
+	if !s.Delegated() { // the log may have just said otherwise
 		return a.rotateByFiles(ctx, s, dir, s.BeginRotation, "Once every node and user has it, run: tally credentials renew --all")
 	}
-	if err := a.online(ctx, s, dir, s.BeginOnline); err != nil {
+	if err := s.Online(ctx, s.BeginOnline); err != nil {
 		return err
 	}
 	return a.printRotated(dir, "Every holder renews by itself. Watch with tally credentials holders, then run: tally credentials rotate-ca finish", nil)
 }
 
-func (a *app) finishByFiles(ctx context.Context, s *site.Site, dir string, force bool) error {
+func (a *app) finishByFiles(ctx context.Context, s site.Session, dir string, force bool) error {
 	if err := s.CheckFinish(); err != nil {
 		return err
 	}
-	err := a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error { return s.AwaitCopies(ctx, cluster, force) })
+	err := s.Online(ctx, func(ctx context.Context, cluster *operator.Operator) error { return s.AwaitCopies(ctx, cluster, force) })
 	switch {
 	case errors.Is(err, site.ErrInUse), errors.Is(err, pki.ErrOldCopy):
 		return err
@@ -176,9 +147,9 @@ func (a *app) finishByFiles(ctx context.Context, s *site.Site, dir string, force
 	return a.rotateByFiles(ctx, s, dir, s.FinishRotation, rotationEnded)
 }
 
-func (a *app) finishOnline(ctx context.Context, s *site.Site, dir string, force bool) error {
+func (a *app) finishOnline(ctx context.Context, s site.Session, dir string, force bool) error {
 	var strays []site.Stray
-	err := a.online(ctx, s, dir, func(ctx context.Context, cluster *operator.Operator) error {
+	err := s.Online(ctx, func(ctx context.Context, cluster *operator.Operator) error {
 		c, err := a.connection()
 		if err != nil {
 			return err
@@ -201,11 +172,11 @@ func (a *app) finishOnline(ctx context.Context, s *site.Site, dir string, force 
 	return a.printRotated(dir, rotationEnded, strays)
 }
 
-func (a *app) rotateByFiles(ctx context.Context, s *site.Site, dir string, step func() error, next string) error {
+func (a *app) rotateByFiles(ctx context.Context, s site.Session, dir string, step func() error, next string) error {
 	if err := step(); err != nil {
 		return err
 	}
-	untold := a.tell(ctx, s, dir)
+	untold := s.Tell(ctx)
 	if errors.Is(untold, pki.ErrOldCopy) {
 		return fmt.Errorf("copy nothing from %s to any node: %w", dir, untold)
 	}

@@ -23,15 +23,15 @@ your own settings know of. A successor cluster may have lost the entries that he
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, args []string) error {
 			if hasSite(command) {
-				return withSite(a.publishFolder)(command, args)
+				return a.withSite(a.publishFolder)(command, args)
 			}
 			return a.asAdmin(command.Context(), a.publishSettings)
 		},
 	}
 }
 
-func (a *app) publishFolder(ctx context.Context, s *site.Site, dir string, _ []string) error {
-	if err := a.online(ctx, s, dir, s.Publish); err != nil {
+func (a *app) publishFolder(ctx context.Context, s site.Session, dir string, _ []string) error {
+	if err := s.Online(ctx, s.Publish); err != nil {
 		return err
 	}
 	if refused := s.Refused(); len(refused) > 0 {

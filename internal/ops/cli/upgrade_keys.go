@@ -54,7 +54,7 @@ func (a *app) draftFirstList(ctx context.Context, o *operator.Operator, plan ope
 	}
 	list := &firstList{folder: s}
 	c.Keeper.RefreshBriefly()
-	if err = checkLineage(s, c); err == nil {
+	if err = s.CheckLineage(c.Credentials); err == nil {
 		err = s.Learn(c.Credentials.Logged())
 	}
 	if err == nil {
