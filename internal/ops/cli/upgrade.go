@@ -13,8 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tally/client"
+	"tally/internal/node/config"
 	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
+	"tally/internal/ops/upgrade"
+	"tally/verify"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -59,33 +63,36 @@ It is safe to interrupt this command, and to run it again.`,
 			if len(flags.notaries) > 0 && !command.Flags().Changed("timeout") {
 				a.timeout = time.Minute // each voter in turn takes a new key
 			}
-			o, err := a.operator()
-			if err != nil {
-				return err
-			}
-			defer o.Close()
-			folder, err := a.folder()
-			if err != nil {
-				return err
-			}
-			o.Enrol(site.LearnersBeside(string(folder))...)
-			flags.keys.dir = cmp.Or(flags.keys.dir, site.Beside(string(folder)))
-			return a.finishUpgrade(command.Context(), o, flags)
+			return a.finishUpgrade(command.Context(), flags)
 		},
 	}
-	command.Flags().BoolVar(&flags.leaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
-	command.Flags().BoolVar(&flags.dryRun, "dry-run", false, "make every check, and change nothing")
+	command.Flags().BoolVar(&flags.LeaveLearners, "leave-learners", false, "go on although learners are old or silent; an old one stops until it is upgraded")
+	command.Flags().BoolVar(&flags.DryRun, "dry-run", false, "make every check, and change nothing")
 	command.Flags().StringSliceVar(&flags.notaries, "notary", nil, "a running notary for a seat that has none, as `SEAT=HOST:PORT`")
-	flags.keys.bind(command)
-	flags.convert.bind(command)
+	command.Flags().StringVar(&flags.Dir, "dir", "", "the folder that tally init made (default: the one around your own folder, or else the current one)")
+	command.Flags().StringSliceVar(&flags.Keep, "keep", nil, "the `NAME|SERIAL` of a key to list although the folder has no record of it")
+	command.Flags().StringSliceVar(&flags.Drop, "drop", nil, "the `NAME|SERIAL` of a key to leave off the list")
+	command.Flags().StringVar(&flags.issuer, "issuer", "", "the connection `settings` of the ledger's issuer, who logs forgotten references (default: your own)")
+	command.Flags().StringSliceVar(&flags.waived, "without-entries", nil, "go on although no node can serve the entries `FIRST-LAST`; a reference in them can then be paid again under a new date")
 	return command
 }
 
+// finishFlags are a request, and the parts of it that are still text.
 type finishFlags struct {
-	leaveLearners, dryRun bool
-	notaries              []string
-	keys                  keyFlags
-	convert               convertFlags
+	upgrade.Request
+	notaries, waived []string
+	issuer           string
+}
+
+func parseRanges(texts []string) (ranges []verify.Range, _ error) {
+	for _, text := range texts {
+		var r verify.Range
+		if _, err := fmt.Sscanf(text, "%d-%d", &r.First, &r.Last); err != nil || r.String() != text || r.First > r.Last {
+			return nil, usageError("--without-entries takes the first and the last index, such as 0-4095, and not %q", text)
+		}
+		ranges = append(ranges, r)
+	}
+	return ranges, nil
 }
 
 func (a *app) withOperator(ctx context.Context, use func(context.Context, *operator.Operator) error) error {
@@ -94,131 +101,73 @@ func (a *app) withOperator(ctx context.Context, use func(context.Context, *opera
 		return err
 	}
 	defer o.Close()
-	return a.operatorStep(ctx, func(ctx context.Context) error { return use(ctx, o) })
-}
-
-// operatorStep gives a step its own deadline, and its error the exit code that fits.
-func (a *app) operatorStep(ctx context.Context, step func(context.Context) error) error {
 	ctx, cancel := a.deadline(ctx)
 	defer cancel()
-	err := step(ctx)
-	if errors.Is(err, operator.ErrLaggards) || errors.Is(err, site.ErrDoubtful) {
+	return operatorExit(use(ctx, o))
+}
+
+// operatorExit gives the error of a call to a cluster the exit code that fits.
+func operatorExit(err error) error {
+	if isAny(err, operator.ErrLaggards, site.ErrDoubtful) {
 		return withExit(exitRefused, err)
 	}
 	return orUnavailable(err, exitFailed)
 }
 
-// upgradeResult is what tally upgrade finish reports.
-type upgradeResult struct {
-	operator.Upgrade
-	conversion
-	Index     *uint64    `json:"index,omitempty"`
-	FirstList *firstList `json:"first_list,omitempty"`
-
-	notaries site.Notaries
-}
-
-func (r *upgradeResult) closeFolder() {
-	if r.FirstList != nil {
-		r.FirstList.folder.Close()
+func (a *app) finishUpgrade(ctx context.Context, flags finishFlags) (err error) {
+	request := flags.Request
+	if request.Notaries, err = parseNotaries(flags.notaries); err != nil {
+		return err
 	}
-}
-
-func (a *app) finishUpgrade(ctx context.Context, o *operator.Operator, flags finishFlags) error {
-	const unchanged = "Nothing was changed."
-	var r upgradeResult
-	defer r.closeFolder()
-	defer r.close()
-	check := func(ctx context.Context) error { return a.checkUpgrade(ctx, o, &r, flags) }
-	err := a.operatorStep(ctx, check)
-	if err == nil {
-		err = a.checkLedger(ctx, &r.conversion, r.Upgrade, flags.convert)
+	if request.Waived, err = parseRanges(flags.waived); err != nil {
+		return err
 	}
-	if err == nil && r.unconverted() { // Reading the log may have taken hours.
-		err = a.operatorStep(ctx, check)
+	if request.Cluster, err = a.operator(); err != nil {
+		return err
 	}
-	verdict := fmt.Sprintf("All three voters and %d learners can follow. %s", r.Learners, unchanged)
+	defer request.Cluster.Close()
+	folder, err := a.folder()
+	if err != nil {
+		return err
+	}
+	request.Cluster.Enrol(site.LearnersBeside(string(folder))...)
+	request.Dir = cmp.Or(request.Dir, site.Beside(string(folder)))
+	request.Admin, request.Issuer, request.Timeout = a.connect(""), a.connect(flags.issuer), a.timeout
+	bar := a.progress("reading forgotten references", -1, false)
+	request.Progress = func(read, all uint64) {
+		bar.ChangeMax64(int64(all))
+		_ = bar.Set64(int64(read))
+	}
+	result, err := upgrade.Finish(ctx, request)
+	_ = bar.Finish() // It only clears a line.
 	switch {
-	case isAny(err, operator.ErrLaggards, site.ErrDoubtful, errUnconverted):
-		return errors.Join(withExit(exitRefused, err), a.printUpgrade(r, unchanged, flags.dryRun))
+	case errors.As(err, new(upgrade.RefusalError)):
+		return errors.Join(withExit(exitRefused, err), a.printUpgrade(result, request.DryRun))
+	case errors.As(err, new(upgrade.LedgerError)):
+		return clientExit(err)
 	case err != nil:
-		return err
-	case r.Finished() && r.FirstList == nil && !r.unconverted():
-		verdict = "No voter has a newer build, so there is nothing to finish."
-	case !flags.dryRun:
-		if verdict, err = a.switchAndConvert(ctx, o, &r, flags.convert); err != nil {
-			return err
-		}
-	case len(r.Laggards) > 0:
-		verdict = "Those listed would be left behind. " + unchanged
+		return operatorExit(adviseNotaries(err))
 	}
-	if len(r.notaries) > 0 && !flags.dryRun {
-		if err := a.operatorStep(ctx, func(ctx context.Context) error { return o.InstallNotaries(ctx, r.notaries) }); err != nil {
-			return fmt.Errorf("%w\nThe upgrade is finished, but not every voter has its notary yet. It is safe to run this command again", err)
-		}
-		verdict += " Each voter has its notary."
-	}
-	return a.printUpgrade(r, verdict, flags.dryRun)
+	return a.printUpgrade(result, request.DryRun)
 }
 
-// checkUpgrade asks the nodes whether they can follow, and drafts the first list of keys. It changes nothing.
-func (a *app) checkUpgrade(ctx context.Context, o *operator.Operator, r *upgradeResult, flags finishFlags) (err error) {
-	r.closeFolder()
-	r.FirstList = nil
-	if r.Upgrade, err = o.PlanUpgrade(ctx); err != nil {
-		return err
+// connect reads the settings at a path, or with no path those in force.
+func (a *app) connect(path string) upgrade.Connect {
+	load := a.connection
+	if path != "" {
+		load = func() (connection, error) { return a.loadConnection(path) }
 	}
-	if !r.Finished() && r.Blocked(flags.leaveLearners) {
-		return fmt.Errorf("%w; upgrade or start those listed, or leave learners behind with --leave-learners", operator.ErrLaggards)
-	}
-	if r.notaries, err = parseNotaries(flags.notaries); err == nil {
-		err = adviseNotaries(o.CheckNotaries(ctx, r.Upgrade, r.notaries))
-	}
-	if err == nil {
-		r.FirstList, err = a.draftFirstList(ctx, o, r.Upgrade, flags.keys)
-	}
-	return err
-}
-
-func (a *app) switchAndConvert(ctx context.Context, o *operator.Operator, r *upgradeResult, flags convertFlags) (verdict string, _ error) {
-	err := a.operatorStep(ctx, func(ctx context.Context) (err error) {
-		if r.TakesNotariesFirst() {
-			if err := o.InstallNotaries(ctx, r.notaries); err != nil {
-				return fmt.Errorf("%w\nNot every voter has its notary yet, so the upgrade is not finished. It is safe to run this command again", err)
-			}
-		}
-		verdict, err = r.carryOut(ctx, o)
-		return err
-	})
-	if err == nil {
-		err = a.convertLedger(ctx, &r.conversion, flags)
-	}
-	if r.unconverted() {
-		verdict += " The forgotten references are logged as spent."
-	}
-	return verdict, err
-}
-
-// carryOut logs the new versions and the first list of keys, as far as an earlier run has not.
-func (r *upgradeResult) carryOut(ctx context.Context, o *operator.Operator) (verdict string, _ error) {
-	verdict = fmt.Sprintf("The cluster runs %v.", r.Newest)
-	if !r.Finished() {
-		index, err := o.FinishUpgrade(ctx, r.Upgrade)
+	return func() (config.Party, client.Config, error) {
+		c, err := load()
 		if err != nil {
-			return "", fmt.Errorf("%w\nThe upgrade may still take effect. It is safe to run this command again", err)
+			return config.Party{}, client.Config{}, err
 		}
-		r.Index, verdict = &index, fmt.Sprintf("The cluster runs %v from index %d on.", r.Newest, index)
+		settings, err := a.clientConfigOf(c, "")
+		return c.Party, settings, err
 	}
-	if list := r.FirstList; list != nil {
-		if err := list.folder.PublishFirstList(ctx, o, list.FirstList); err != nil {
-			return "", fmt.Errorf("%w\nThe new rules are in force, but the keys are not listed yet. Run this command again", err)
-		}
-		verdict += fmt.Sprintf(" The log lists %d keys.", len(list.Keys))
-	}
-	return verdict, nil
 }
 
-func (a *app) printUpgrade(result upgradeResult, verdict string, everyKey bool) error {
+func (a *app) printUpgrade(result upgrade.Result, everyKey bool) error {
 	return a.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "In force: %v\nNewest build: %v\n", result.InForce, result.Newest)
 		t := newTable(w)
@@ -233,9 +182,39 @@ func (a *app) printUpgrade(result upgradeResult, verdict string, everyKey bool) 
 			printKeys(w, "Keys that are dropped:", list.Dropped)
 			printKeys(w, "Keys in doubt:", list.Doubtful)
 		}
-		result.print(w)
-		fmt.Fprintln(w, verdict)
+		printConversion(w, result.Conversion)
+		fmt.Fprintln(w, result.Verdict)
 	})
+}
+
+func printKeys(w io.Writer, heading string, keys []site.ListedKey) {
+	if len(keys) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\n%s\n", heading)
+	t := newTable(w, "NAME", "ROLES", "SERIAL", "KNOWN FROM")
+	for _, key := range keys {
+		t.row(key.Name, strings.Join(key.Roles, ","), cmp.Or(key.Serial, "-"), key.Source)
+	}
+	t.flush()
+}
+
+func printConversion(w io.Writer, c upgrade.Conversion) {
+	if len(c.NamelessHolds) > 0 {
+		fmt.Fprintln(w, "\nHolds with no reference:")
+		t := newTable(w, "INDEX", "FROM", "TO", "AMOUNT", "EXPIRES")
+		for _, h := range c.NamelessHolds {
+			t.row(h.Index, h.From, h.To, h.Amount, h.Expires.Format(time.RFC3339))
+		}
+		t.flush()
+	}
+	if !c.Unconverted() {
+		return
+	}
+	fmt.Fprintf(w, "Owners that have forgotten references: %s\nTheir dated references in the log: %d\n", strings.Join(c.Forgotten.Owners, ", "), c.Forgotten.Count)
+	if len(c.Forgotten.Holes) > 0 {
+		fmt.Fprintf(w, "Entries that no node can serve: %s\n", c.Holes())
+	}
 }
 
 func (a *app) boundsCommand() *cobra.Command {
