@@ -77,8 +77,8 @@ func (h Holder) Copies(_ context.Context, quick bool) ([]Copy, error) {
 		return copies, err
 	}
 	cut, err := h.Log.CutOff()
-	for _, dir := range cut {
-		copies = append(copies, Copy{Folder: h.name(dir), First: h.startOf(dir), End: live.End, Root: live.Root, Damaged: true})
+	for _, folder := range cut {
+		copies = append(copies, Copy{Folder: h.name(folder.Dir), First: h.startOf(folder.Dir), End: live.End, Root: live.Root, Damaged: true})
 	}
 	files, listErr := h.Log.Options().FS.List(h.Log.Options().Dir)
 	for _, f := range files {

@@ -72,7 +72,7 @@ func (n *stopped) salvage(s *Survivor, from *uint64) error {
 	for _, folder := range slices.Backward(folders) {
 		r, voted, err := n.salvageFolder(folder, from, !votedSince && !n.store.LacksIDs())
 		if err != nil {
-			return fmt.Errorf("%s may have later entries than the log, and cannot be read; to do without it, move it away: %w", folder, err)
+			return fmt.Errorf("%s may have later entries than the log, and cannot be read; to do without it, move it away: %w", folder.Dir, err)
 		}
 		if !votedSince && r.endsWhole {
 			s.LostVotes = false
@@ -84,11 +84,11 @@ func (n *stopped) salvage(s *Survivor, from *uint64) error {
 	return nil
 }
 
-func (n *stopped) salvageFolder(folder string, from *uint64, wantsVotes bool) (r Remains, voted bool, _ error) {
+func (n *stopped) salvageFolder(folder store.CutFolder, from *uint64, wantsVotes bool) (r Remains, voted bool, _ error) {
 	last, _ := n.store.Last()
-	r.Folder = folder
+	r.Folder = folder.Dir
 	size := 0
-	journal, err := n.store.Salvage(folder, last.Certificate.Tail, func(b store.SalvagedBlock) {
+	journal, err := folder.Salvage(last.Certificate.Tail, func(b store.SalvagedBlock) {
 		next := Remnant{Ending(b.Ending), b.Handover, b.Entries, b.Journal}
 		if k := len(r.Blocks) - 1; k > 0 && r.Blocks[k].Journal == nil && r.Blocks[k-1].Certificate.Size == b.Certificate.Size {
 			r.Blocks = r.Blocks[:k] // Of the empty blocks in a row, the last will do.

@@ -6,10 +6,20 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+
+	"tally/internal/storage/disk"
 )
 
+// CutFolder is a part of a log that was set aside. Reading it needs nothing of the store that it came from.
+type CutFolder struct {
+	Dir string
+
+	fs          disk.FS
+	segmentSize Position
+}
+
 // CutOff returns the folders that were set aside for another reason than a snapshot, oldest first. They may have entries that the log lacks.
-func (s *Store) CutOff() (dirs []string, _ error) {
+func (s *Store) CutOff() (cut []CutFolder, _ error) {
 	folders, err := s.options.FS.List(s.path(SetAsideDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -18,9 +28,11 @@ func (s *Store) CutOff() (dirs []string, _ error) {
 	for _, f := range folders {
 		dir := filepath.Join(s.path(SetAsideDir), f.Name)
 		if !slices.ContainsFunc(skips, func(k skip) bool { return k.dir == dir }) {
-			dirs = append(dirs, dir)
+			cut = append(cut, CutFolder{dir, s.options.FS, s.log.length})
 		}
 	}
-	slices.SortFunc(dirs, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) })
-	return dirs, errors.Join(err, unread)
+	slices.SortFunc(cut, func(a, b CutFolder) int {
+		return cmp.Or(cmp.Compare(len(a.Dir), len(b.Dir)), cmp.Compare(a.Dir, b.Dir))
+	})
+	return cut, errors.Join(err, unread)
 }

@@ -29,18 +29,18 @@ type SalvagedJournal struct {
 	Last    verify.Tail // of the folder's last sound block
 }
 
-// Salvage reads one of the folders that CutOff lists, past any damage. It yields each block that was certified after a tail, oldest first.
-func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)) (SalvagedJournal, error) {
-	files, err := listSegments(s.options.FS, filepath.Join(dir, logDir))
+// Salvage reads the folder past any damage. It yields each block that was certified after a tail, oldest first.
+func (f CutFolder) Salvage(after verify.Tail, yield func(SalvagedBlock)) (SalvagedJournal, error) {
+	files, err := listSegments(f.fs, filepath.Join(f.Dir, logDir))
 	if err != nil {
 		return SalvagedJournal{}, err
 	}
 	at, end := bounds(files)
-	log := newStream(newSegments(s.options.FS, filepath.Join(dir, logDir), s.log.length), newFailure())
+	log := newStream(newSegments(f.fs, filepath.Join(f.Dir, logDir), f.segmentSize), newFailure())
 	log.resume(at, end, end)
 	v := salvager{in: log.reader(), after: after, yield: yield}
 	defer v.in.close()
-	for synced := s.syncedIn(dir); at < end && err == nil; {
+	for synced := f.synced(); at < end && err == nil; {
 		switch at, err = scan(v.in, at, end, v.take); {
 		case !errors.Is(err, ErrDamaged):
 		case at >= synced && log.onlyZerosFrom(files, at):
@@ -50,7 +50,7 @@ func (s *Store) Salvage(dir string, after verify.Tail, yield func(SalvagedBlock)
 			v.damagedTo, v.bridging = at, true
 		}
 	}
-	_, unmarked := disk.ReadFile(s.options.FS, filepath.Join(dir, shortName))
+	_, unmarked := disk.ReadFile(f.fs, filepath.Join(f.Dir, shortName))
 	short := !errors.Is(unmarked, fs.ErrNotExist) || v.damagedTo == 0 // An earlier release leaves no mark, but cuts off no whole log.
 	return SalvagedJournal{v.records(), v.bridging || v.damagedTo > v.released || short, v.last}, err
 }

@@ -51,9 +51,9 @@ func (r *recovery) setAside() (dir string, err error) {
 	return dir, cmp.Or(err, s.log.moveFrom(r.log, r.end, files))
 }
 
-// syncedIn reads that file. Without it, all of the log may have been synced.
-func (s *Store) syncedIn(dir string) Position {
-	file, _ := disk.ReadFile(s.options.FS, filepath.Join(dir, syncedName))
+// synced reads that file. Without it, all of the log may have been synced.
+func (f CutFolder) synced() Position {
+	file, _ := disk.ReadFile(f.fs, filepath.Join(f.Dir, syncedName))
 	if data, sound := unseal(file); sound && len(data) == 8 {
 		return Position(binary.BigEndian.Uint64(data))
 	}
