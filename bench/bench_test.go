@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,5 +112,35 @@ func TestTheTableGivesMediansAndWorstCases(t *testing.T) {
 	}
 	if plot, err := os.ReadFile(filepath.Join(dir, "rate.svg")); err != nil || !strings.Contains(string(plot), "etcd") {
 		t.Errorf("the plot does not name its curve (%v)", err)
+	}
+}
+
+func TestAReportsPlotShowsLostCommandsAndLeavesOutIdleSeconds(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "run.json")
+	const seconds = `[{"submitted": 9, "latency_ms": {"p50": 20, "p99": null}, "lag_ms": {"p50": 0, "p99": 70}}, {"submitted": 0}]`
+	for text, refusal := range map[string]string{
+		`{"name": "a scenario"}`: "no seconds",
+		`a table`:                "not a report",
+		`{"events": [{"do": "kill", "target": "voter:a", "at_ms": 500}], "seconds": ` + seconds + `}`: "",
+	} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := drawReport(path, dir); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("%s gives %v", text, err)
+		}
+	}
+	if plot, err := os.ReadFile(filepath.Join(dir, "run.svg")); err != nil || !strings.Contains(string(plot), "kill voter:a") {
+		t.Errorf("the plot lacks its event: %v", err)
+	}
+	var parsed []report.Second
+	if err := json.Unmarshal([]byte(seconds), &parsed); err != nil {
+		t.Fatal(err)
+	}
+	for i, c := range curvesOf(parsed) {
+		if want := []float64{20, longest, shortest, 70}[i]; len(c.points) != 1 || c.points[0].Y != want {
+			t.Errorf("%s is %v, and not one point at %v", c.name, c.points, want)
+		}
 	}
 }

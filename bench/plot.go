@@ -61,33 +61,51 @@ func timeline(trials []trial) (points plotter.XYs) {
 }
 
 func draw(path, title, across string, curve func(system) plotter.XYs) error {
-	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, across, "p99, ms"
-	var ticks plot.ConstantTicks
-	for _, ms := range []int{10, 20, latencyBudget, 100, 300, 1000, 3000, ceiling} {
-		ticks = append(ticks, plot.Tick{Value: float64(ms), Label: strconv.Itoa(ms)})
-	}
-	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min, p.Y.Max = plot.LogScale{}, ticks, 10, ceiling
-	p.Legend.Top, p.Legend.Left = true, true
-	p.Add(plotter.NewGrid())
+	p := newPlot(title, across, "p99, ms", 10, 20, latencyBudget, 100, 300, 1000, 3000, ceiling)
 	drawn := false
 	for i, s := range systems {
 		points := curve(s)
 		if len(points) == 0 {
 			continue
 		}
-		line, marks, err := plotter.NewLinePoints(points)
-		if err != nil {
+		if err := addCurve(p, i, s.title, points); err != nil {
 			return err
 		}
-		color := plotutil.DarkColors[i%len(plotutil.DarkColors)]
-		line.Color, marks.Color, marks.Shape, marks.Radius = color, color, plotutil.Shape(i), 2
-		p.Add(line, marks)
-		p.Legend.Add(s.title, line, marks)
 		drawn = true
 	}
 	if !drawn {
 		return nil
 	}
+	return savePlot(p, path)
+}
+
+// newPlot has a logarithmic scale of times, from the first tick to the last.
+func newPlot(title, across, up string, ms ...int) *plot.Plot {
+	p := plot.New()
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, across, up
+	var ticks plot.ConstantTicks
+	for _, at := range ms {
+		ticks = append(ticks, plot.Tick{Value: float64(at), Label: strconv.Itoa(at)})
+	}
+	p.Y.Scale, p.Y.Tick.Marker, p.Y.Min, p.Y.Max = plot.LogScale{}, ticks, ticks[0].Value, ticks[len(ticks)-1].Value
+	p.Legend.Top, p.Legend.Left = true, true
+	p.Add(plotter.NewGrid())
+	return p
+}
+
+// addCurve draws points in the colour and shape of a number.
+func addCurve(p *plot.Plot, style int, name string, points plotter.XYs) error {
+	line, marks, err := plotter.NewLinePoints(points)
+	if err != nil {
+		return err
+	}
+	color := plotutil.DarkColors[style%len(plotutil.DarkColors)]
+	line.Color, marks.Color, marks.Shape, marks.Radius = color, color, plotutil.Shape(style), 2
+	p.Add(line, marks)
+	p.Legend.Add(name, line, marks)
+	return nil
+}
+
+func savePlot(p *plot.Plot, path string) error {
 	return p.Save(24*vg.Centimeter, 10*vg.Centimeter, path)
 }
