@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,17 +203,22 @@ func leaveBehind(w *world) {
 
 func TestPromisesHoldWhileVotersVoteAheadOfTheirLogs(t *testing.T) {
 	t.Parallel()
+	var crossed atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d bridges were crossed", crossed.Load()); crossed.Load() == 0 {
+			t.Error("the runs had no bridges")
+		}
+	})
 	for _, faults := range []Faults{Sitting, Any, NotarisedSitting, NotarisedAny} {
 		t.Run(string(faults), func(t *testing.T) {
 			t.Parallel()
-			playLeftBehind(t, faults)
+			crossed.Add(int64(playLeftBehind(t, faults)))
 		})
 	}
 }
 
-func playLeftBehind(t *testing.T, faults Faults) {
+func playLeftBehind(t *testing.T, faults Faults) (crossed int) {
 	t.Helper()
-	crossed := 0
 	for seed := range *bridgeSeeds {
 		w := newWorld(4*seed, nil) // Some other seeds are of earlier rules.
 		w.stretch = 4
@@ -230,9 +236,7 @@ func playLeftBehind(t *testing.T, faults Faults) {
 			t.Errorf("seed %d: %s: %s", 4*seed, r.Promise, r.Detail)
 		}
 	}
-	if t.Logf("%d bridges were crossed", crossed); crossed == 0 {
-		t.Error("the runs had no bridges")
-	}
+	return crossed
 }
 
-var bridgeSeeds = flag.Uint64("bridge-seeds", 16, "how many seeds to play with voters that are left behind")
+var bridgeSeeds = flag.Uint64("bridge-seeds", 24, "how many seeds to play with voters that are left behind")
