@@ -31,3 +31,5 @@ The price is that a command reserves no funds while it waits, and its approval m
 ## Cost
 
 An account with a rule has a flag in its row of extras, which a debit has read anyway. Only that flag, or being issuing, leads to a look-up.
+
+On a quiet 32-core machine, three runs in turn, `BenchmarkTransfer` took 247, 246 and 261 ns at dc8fadfd, and 282, 254 and 261 at 2218b159. So "no slower" is not shown: the median is 6% higher, and the ranges overlap. Approvals are only one of the changes between those builds.

@@ -59,7 +59,7 @@ The baseline is the product of the second release, 536a348, under today's packet
 
 Each cell has three trials. These come from cb0ab09, on another VM and before some fixes to the lab: hashicorp/raft, NATS at 1% loss, and the baseline and Dragonboat under loss.
 Of them, the last two and hashicorp/raft's rates and flood are single trials. Tally was offered 150,000 and 200,000/s, and Dragonboat 300,000.
-`-measures= -out ../docs/comparison` makes the table and the plot again from [the trials](../docs/comparison/trials.csv).
+`-measures= -out comparison` makes the table and the plot again from [the trials](comparison/trials.csv).
 
 | `steady`: p99 in a / b / c | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|
@@ -78,7 +78,7 @@ Of them, the last two and hashicorp/raft's rates and flood are single trials. Ta
 - **Tally held 200,000/s in all three trials,** with a p99 of 34 to 35. At 150,000/s p99 was 32 and 38, but in round 1 it saved only 72% of the commands.
 - **Dragonboat carries more.** It saved all of the flood, with a p99 of 44 (52), so its limit was not found.
 
-![p99 against the offered rate](../docs/comparison/rate.svg)
+![p99 against the offered rate](comparison/rate.svg)
 
 | Peer | Setting ([how they were chosen](peer-settings.md)) |
 |---|---|
@@ -340,7 +340,7 @@ The baseline is the product of the second release, 536a348, under today's packet
 
 Each cell has three trials. These come from cb0ab09, on another VM and before some fixes to the lab: hashicorp/raft, NATS at 1% loss, and the baseline and Dragonboat under loss.
 Of them, the last two and hashicorp/raft's rates and flood are single trials. Tally was offered 150,000 and 200,000/s, and Dragonboat 300,000.
-`-measures= -out ../docs/comparison` makes the table and the plot again from [the trials](../docs/comparison/trials.csv).
+`-measures= -out comparison` makes the table and the plot again from [the trials](comparison/trials.csv).
 
 | `steady`: p99 in a / b / c | Round 1 | Round 2 | Round 3 |
 |---|---|---|---|
@@ -359,7 +359,7 @@ Of them, the last two and hashicorp/raft's rates and flood are single trials. Ta
 - **Tally held 200,000/s in all three trials,** with a p99 of 34 to 35. At 150,000/s p99 was 32 and 38, but in round 1 it saved only 72% of the commands.
 - **Dragonboat carries more.** It saved all of the flood, with a p99 of 44 (52), so its limit was not found.
 
-![p99 against the offered rate](../docs/comparison/rate.svg)
+![p99 against the offered rate](comparison/rate.svg)
 
 | Peer | Setting ([how they were chosen](peer-settings.md)) |
 |---|---|

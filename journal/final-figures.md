@@ -4,7 +4,7 @@
 
 ## The comparison at 87bd13b
 
-Every trial is in [trials.csv](../docs/comparison/trials.csv), in order, with each round's wait. The baseline is the one described [below](#the-figures-at-cb0ab09), with the lab's later fixes to
+Every trial is in [trials.csv](comparison/trials.csv), in order, with each round's wait. The baseline is the one described [below](#the-figures-at-cb0ab09), with the lab's later fixes to
 its workers, threads and warming of memory. There was time for one series, and its host was busy for the first half: the latency trials waited 962, 430 and 16, and the rate trials 402, 21 and 43.
 We could have given the third round alone, which agrees with [the calm runs of slightly earlier builds](where-the-milliseconds-go.md#result). But a cluster on shared hosts will meet such spells, so all count.
 
@@ -63,7 +63,7 @@ The other runs are with their designs: [the feed](pacing-the-feed.md#where-it-st
 **The baseline** is 5b81bce (536a348 with its folders moved) plus d0f440f and the lab's part of 384f0a1. Its product differs from 536a348 in import paths and in the build tag for the lab's switches.
 d0f440f itself would not do: it already has a slower check of signatures and the batches' checksums.
 
-**The comparison.** Every trial is in [trials.csv](../docs/comparison/trials.csv), after those of 87bd13b. The VM waited 102, 13 and 60 CPU seconds for its host in the three rounds' latency trials,
+**The comparison.** Every trial is in [trials.csv](comparison/trials.csv), after those of 87bd13b. The VM waited 102, 13 and 60 CPU seconds for its host in the three rounds' latency trials,
 and 68, 66 and 49 in their rate trials. Tally's `steady` was slow in the two rounds with long waits, but the baseline's, which ran next, was much less so. The cause is not known.
 A system that missed 220,000/s was tried at 150,000, and one that held it at 300,000. With large buffers and etcd's timing Dragonboat no longer collapses.
 hashicorp/raft did worse than it had on streams, in single trials, so no ratio against it is claimed.

@@ -66,7 +66,10 @@ Real processes, p50 / p99, at 40,000 commands/s with 12 clients, one learner, no
 | `slow-syncs` | 36.8 / 58.5 | 23.6 / 39.3; and 36 / 66 with 7% withheld | 23.4 / 38.6, 27.1 / 45.6, 29.8 / 53.9, 31.6 / 54.9 |
 | the three notaries' cores in `steady` | 0.6 | 0.75 | 0.45 |
 
-With syncs in memory those runs show no gain from tickets, since a sync then costs less than waking the notary. In the best run a's commands took 4.3 over their floor within the voter, where 2.1 was the aim.
+A quiet 32-core machine then ran `slow-syncs` three times on each build, in turn. Its p50 / p99 went from 34.5 / 51.4, 34.1 / 51.4 and 35.4 / 53.2 at dc8fadfd to 22.3 / 37.3, 22.1 / 36.6 and 22.8 / 38.1 at 2218b159.
+That is 12 less at the median and 14 to 15 at p99, and still over the target of 36. A hundred commits lie between the two builds, so not all of it need be this change's.
+
+With syncs in memory the shared VM's runs show no gain from tickets, since a sync then costs less than waking the notary. In the best run a's commands took 4.3 over their floor within the voter, where 2.1 was the aim.
 A ticket took 0.3 at p50 and a call 0.35, and each took 3.4 at p99: that is threads waiting for a processor, and no longer the protocol.
 
 ## What failed

@@ -82,7 +82,7 @@ came back. That is the likely reason why region c had a p99 of 67.6 ms in one st
 
 The trials that were to replace etcd's, and to settle the highest rates, fell on a VM that its host kept waiting for 29 to 343 CPU seconds
 in five of six pairs of trials. In the sixth, hashicorp/raft stalled at 100,000/s (p99 626), though it had run 120,000/s at 48 to 52 on another VM.
-They are in `docs/comparison/trials.csv` at 536a348, as comments. Counting them would have flattered Tally, so the table keeps the earlier trials.
+They are in `journal/comparison/trials.csv` at 536a348, as comments. Counting them would have flattered Tally, so the table keeps the earlier trials.
 
 ## What is not equal
 

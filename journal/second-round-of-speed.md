@@ -15,7 +15,7 @@ A turn was these four trials, each after a `sync` and a pause of 15 s:
 
 Each new turn ended with etcd and hashicorp/raft on `steady`, and hashicorp/raft at 140,000/s. So a new turn began after Tally's
 heaviest trial, and an old one after a lighter one or on a fresh disk. The lab's checks held in all 33 trials, and none was repeated.
-Every line is in `docs/comparison/trials.csv` at 536a348, the old commit's as comments.
+Every line is in `journal/comparison/trials.csv` at 536a348, the old commit's as comments.
 
 ## The host's waits
 

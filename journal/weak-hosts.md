@@ -49,6 +49,9 @@ Only the range that holds the log up is asked of another peer when it is late.
 | A window of 500 ms for all blocks | No gain on weak hosts, and a herd on narrow links never caught up. |
 | A higher floor for a muted learner's ranges | No gain. |
 
+## On real processes
+A quiet 32-core machine ran `weak-learner` three times on each build, in turn. Staleness at p99 was 255, 284 and 251 ms at dc8fadfd, and 168, 162 and 226 at 2218b159. A hundred commits lie between the two.
+
 ## What is left
 - At the measured costs a forest of forty only holds its ground after a hold. It needs the learner to be cheaper, or fewer bytes.
 - A learner whose host withholds over half cannot keep up even as a leaf. It lags, and harms nobody.
