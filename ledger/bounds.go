@@ -16,7 +16,7 @@ const (
 	boundClosedLines
 	boundPayments // by hand
 	boundDated    // references, remembered or spent
-	boundRecent   // dated references in the window, once there are runs
+	boundRecent   // references in the window, once there are runs
 
 	boundCount
 	boundsOfNames = boundReferences // those before this are counted for each name
@@ -28,7 +28,7 @@ var boundNames = [boundCount]string{
 
 type bounds [boundCount]uint64
 
-var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 26, 1 << 22}
+var defaultBounds = bounds{100_000, 100_000, 100_000, 100_000, 100_000, 1 << 24, MaxRecords, 1 << 25, 1 << 25, 1 << 24, 1 << 20, 1 << 26, 1 << 20}
 
 func readBounds(logged map[string]uint64, version uint64) bounds {
 	b := defaultBounds

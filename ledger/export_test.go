@@ -7,3 +7,8 @@ func (r Result) EncodeLike(other []byte) []byte {
 	}
 	return r.Encode()
 }
+
+// ReferenceRows counts what grows with references in memory.
+func (l *Ledger) ReferenceRows() (spent, blocks, runNames int) {
+	return l.book.spent.Used(), l.book.blocks.Used(), l.book.runs.names.Used()
+}

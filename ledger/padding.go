@@ -31,6 +31,7 @@ func (b *book) notePadding(n *name, text string) {
 	if bit := uint64(1) << len(text); Unpadded(text) != text && b.payer(n).u64(payerPaddedAt)&bit == 0 {
 		r := b.writePayer(n)
 		r.setU64(payerPaddedAt, r.u64(payerPaddedAt)|bit)
+		b.runs.catalog = nil // A version before 4 may have booked numbers of that length, which voters must now search for.
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"tally/internal/references"
 )
@@ -183,8 +184,19 @@ func (b *book) mayRepeatOldLine(n *name, line Command) bool {
 	return b.hasOldLines(n) && MayRepeat(plain) && (!posts || b.version < 6)
 }
 
-// seesOldLine is [book.sees] for such a line. A line's other spellings are searched with its reference, which is checked when it is booked.
-func (b *book) seesOldLine(n *name, line Command) bool {
-	plain, _ := Unwrap(line)
+// seesEquals is [book.sees] for all that may stop a line but its own reference: such an old line, and other spellings.
+func (b *book) seesEquals(n *name, line Command) bool {
+	if !b.hasRunBefore(n, b.runs.kept) {
+		return true
+	}
+	plain, own := Unwrap(line)
+	_, compared := b.asPaid(n.text, line)
+	for _, text := range slices.Compact([]string{own.Text, compared}) {
+		for twin := range spellings(text, b.paddedOnDisk(n)) {
+			if !b.sees(&b.runs.search, n.text, b.referenceKey(n.text, twin)) {
+				return false
+			}
+		}
+	}
 	return !b.mayRepeatOldLine(n, line) || b.sees(&b.runs.search, n.text, b.lineKey(n.text, ContentsOf(plain)))
 }

@@ -59,7 +59,8 @@ func (b *book) payBack(submitter string, r Return) Code {
 	switch {
 	case payment == nil && !b.sees(&b.runs.search, p.Submitter, key), returned < 0:
 		return TooOld
-	case payment == nil || payment.u64(referenceContentsAt) != b.contentsHash(key, p.Reference, p.transfer()):
+	case payment == nil || payment.u64(referenceContentsAt) != b.contentsHash(key, p.Reference, p.transfer()),
+		b.tooOldToReturn(payment.referenceEntry(), p.Reference.Date.UnixMilli()):
 		return NoPayment
 	case r.Amount > p.Amount-returned:
 		return OverLimit

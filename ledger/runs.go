@@ -11,9 +11,11 @@ import (
 	"tally/verify"
 )
 
-// From version 6 on, a block that the window has no room for joins the open run, and is not forgotten. Package references
-// tells how a run then gets to the voters' disks. A name's blocks pass through the runs in the window's order, and runs
-// are forgotten oldest first, so each name still forgets in that order and leaves the same floors.
+// From version 6 on, a block that the window has no room for joins the open run. Package references tells how a run then
+// gets to the voters' disks. Runs last for good, so nothing else need remember their references, and no bound refuses one.
+//
+// Only while the bound dated is 0 are runs forgotten, oldest first. A name's dated blocks pass through the runs in the
+// window's order, so each name still forgets in that order.
 const (
 	runWidth    = 256
 	runNumberAt = 0 // from 1
@@ -29,12 +31,6 @@ const (
 	claimRootAt = 8
 	claimWidth  = claimRootAt + len(verify.Hash{})
 
-	// A name has a row for each run that holds blocks of its own.
-	runNameWidth  = 32
-	runNameRunAt  = 0
-	runNameNameAt = 8
-	runNameDateAt = 16 // the latest of its dates there or in an earlier run
-
 	// defaultReferences is 25 hours at 40,000 a second.
 	defaultReferences = 3_600_000_000
 	maxRunRows        = 1 << 21
@@ -47,6 +43,7 @@ type runs struct {
 	resident                 residentRows
 
 	hosted   bool   // the node logs searches and claims
+	last     bool   // no reference is forgotten, whatever its age or date
 	capacity uint64 // in rows; zero if the window holds all that may be remembered
 	runRows  uint32 // at which a run is sealed
 
@@ -83,27 +80,34 @@ func (x *runs) add() {
 	x.list, x.catalog = append(x.list, run{at: at}), nil
 }
 
-func (x *runs) overBound() bool { return x.rows > x.capacity || len(x.list) > maxRuns }
+func (x *runs) overBound() bool { return !x.last && (x.rows > x.capacity || len(x.list) > maxRuns) }
 
 // hasRoom says that the runs are further from their bounds than forgetting one leaves them.
 func (x *runs) hasRoom() bool {
-	return x.rows+uint64(x.runRows)+2*blockRows < x.capacity && len(x.list) < maxRuns
+	return x.last || x.rows+uint64(x.runRows)+2*blockRows < x.capacity && len(x.list) < maxRuns
 }
 
 // backedUp says that a window whose bound was lowered should shrink no further for now. Its rows would only be in memory twice.
 func (x *runs) backedUp() bool { return x.open() > x.kept+1 }
 
-// divideReferences splits the bound on dated references between the window and the runs.
+// divideReferences sizes the window and the runs. While runs last, the bound references can only make the window smaller:
+// it may have been logged under version 5, when what it pushed out was kept as spent.
 func (b *book) divideReferences(logged map[string]uint64) {
 	all, set := logged[boundNames[boundReferences]]
 	if !set {
 		all = defaultReferences
 	}
 	x, recent := &b.runs, max(b.bounds[boundRecent], 2*blockRows)
-	x.capacity, x.runRows, x.catalog = 0, uint32(min(recent/2, maxRunRows)), nil
-	if x.hosted && all >= 2*recent {
+	x.last, x.capacity, x.runRows, x.catalog = x.hosted && b.bounds[boundDated] != 0, 0, maxRunRows, nil
+	if recent < defaultBounds[boundRecent] {
+		x.runRows = uint32(recent / 2)
+	}
+	if x.last {
+		b.bounds[boundReferences], x.capacity = min(recent, all), references.ForGood
+	} else if x.hosted && all >= 2*recent {
 		b.bounds[boundReferences], x.capacity = recent, all-recent
 	}
+	x.runRows = uint32(min(uint64(x.runRows), max(x.capacity, recent)/2))
 	x.schedule()
 }
 
@@ -132,8 +136,7 @@ func (b *book) spill(n *name, at slot) {
 		}
 	}
 	x.resident.enter()
-	own := b.runName(n)
-	own.setI64(runNameDateAt, max(own.i64(runNameDateAt), block.i64(blockDateAt)))
+	b.noteShare(n, block)
 	head := x.writeHead(open)
 	head.setSlot(runNameAt, n.at)
 	head.setI64(runNewestAt, max(head.i64(runNewestAt), block.i64(blockNewestAt)))
@@ -146,34 +149,6 @@ func (b *book) spill(n *name, at slot) {
 		b.cutRun()
 	}
 	x.schedule()
-}
-
-// newestInRuns is the latest date among a name's references in runs, or zero.
-func (b *book) newestInRuns(n *name) int64 {
-	if len(n.runs) == 0 {
-		return 0
-	}
-	return row(b.runs.names.Read(n.runs[len(n.runs)-1])).i64(runNameDateAt)
-}
-
-// runName gives a name's row for the open run, to write.
-func (b *book) runName(n *name) row {
-	x := &b.runs
-	if last := len(n.runs) - 1; last >= 0 && row(x.names.Read(n.runs[last])).u64(runNameRunAt) == x.open() {
-		return x.names.Write(n.runs[last])
-	}
-	at, bytes := x.names.Add()
-	r := row(bytes)
-	r.setU64(runNameRunAt, x.open())
-	r.setSlot(runNameNameAt, n.at)
-	r.setI64(runNameDateAt, b.newestInRuns(n))
-	b.indexRunName(at, r)
-	return r
-}
-
-func (b *book) indexRunName(at slot, r row) {
-	n, in := b.namesBySlot[r.slot(runNameNameAt)], &b.runs.list[r.u64(runNameRunAt)-b.runs.first]
-	n.runs, in.names = append(n.runs, at), append(in.names, at)
 }
 
 // claim notes that a seat has a run on its disk. The second with one root fixes it.
@@ -208,7 +183,7 @@ func (x *runs) stored(number uint64) bool {
 func (x *runs) dropDue() int64 { return x.head(x.kept).i64(runUntilAt) }
 
 func (x *runs) forgetDue() int64 {
-	if oldest := x.head(x.first); len(x.list[0].names) > 0 {
+	if oldest := x.head(x.first); !x.last && len(x.list[0].names) > 0 {
 		return oldest.i64(runNewestAt) + Remembered.Milliseconds()
 	}
 	return 0
@@ -251,16 +226,11 @@ func (b *book) cutRun() {
 	b.forgetRun()
 }
 
-// forgetRun drops the oldest run, and raises the floors of its names so that nothing in it can be booked again unnoticed.
+// forgetRun drops the oldest run.
 func (b *book) forgetRun() {
 	x := &b.runs
 	for _, at := range x.list[0].names {
-		r := row(x.names.Read(at))
-		n := b.namesBySlot[r.slot(runNameNameAt)]
-		floors := row(b.names.Write(n.at))
-		floors.setI64(nameFloorAt, max(floors.i64(nameFloorAt), r.i64(runNameDateAt)))
-		n.runs = n.runs[1:]
-		x.names.Free(at)
+		b.forgetShare(at)
 	}
 	x.rows -= uint64(x.head(x.first).u32(runRowsAt))
 	x.heads.Free(x.list[0].at)
@@ -291,7 +261,7 @@ func (b *book) indexRuns() error {
 	}
 	for _, at := range inOrder(x.names, runNameRunAt) {
 		r := row(x.names.Read(at))
-		if int(r.slot(runNameNameAt)) >= len(b.namesBySlot) || r.u64(runNameRunAt)-x.first >= uint64(len(x.list)) {
+		if int(r.slot(runNameNameAt)) >= len(b.namesBySlot) || r.u64(runNameRunAt) < x.first || r.u64(runNameRunAt)+uint64(r[runNameFurtherAt]) >= x.first+uint64(len(x.list)) {
 			return errors.New("a share of a run in the ledger's snapshot belongs to no name or run")
 		}
 		b.indexRunName(at, r)

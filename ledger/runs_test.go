@@ -136,7 +136,7 @@ func TestAReferenceOnDiskIsKnownOnlyByASearchWithoutAGap(t *testing.T) {
 	h.has(10, 90, 0)
 
 	query := ledger.ReferenceQuery("ann", "A")
-	if got := ask[ledger.ReferenceState](h.bank, "ann", query); got != (ledger.ReferenceState{Forgotten: ledger.AnyDate}) { // It is spent, too.
+	if got := ask[ledger.ReferenceState](h.bank, "ann", query); got != (ledger.ReferenceState{Forgotten: ledger.AnyDate}) {
 		t.Errorf("with no search, the answer is %+v", got)
 	}
 	if got := ask[ledger.ReferenceState](h.bank, "ann", h.searchedQuery(query)); got != (ledger.ReferenceState{Booked: true, Entry: first}) {
@@ -207,6 +207,7 @@ func TestFloorsAndReturnsOutliveTheUpgradeAndTheRuns(t *testing.T) {
 	h.flood("ann")
 	h.searched(ledger.OverLimit, "bob", back(2))
 
+	h.bound(map[string]uint64{"recent_references": 128, "dated": 0})
 	h.pass(ledger.Remembered - time.Minute)
 	h.searched(ledger.Duplicate, "ann", bill)
 	for range 3 {
@@ -250,11 +251,12 @@ func TestALedgerInsideAnotherMachineKeepsNoRuns(t *testing.T) {
 
 // TestRandomSearchesNeverBookTwice delays and reorders commands with their searches, some far past their time. Odd seeds have bounds
 // that forget. With the others, every search that has not expired must give the result of a ledger that has all in memory.
+// The last seeds also send undated references and texts under other dates, and forget only now and then.
 func TestRandomSearchesNeverBookTwice(t *testing.T) {
 	t.Parallel()
 	seen := map[ledger.Code]int{}
-	for seed := range uint64(12) {
-		(&searchStory{random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%2 == 1, seen: seen, left: map[ledger.Payment]int64{}}).tell(t)
+	for seed := range uint64(20) {
+		(&searchStory{random: rand.New(rand.NewPCG(seed, 0)), forgets: seed%2 == 1, mixed: seed >= 12, seen: seen, left: map[ledger.Payment]int64{}}).tell(t)
 	}
 	for _, code := range []ledger.Code{ledger.OK, ledger.Duplicate, ledger.TooOld, ledger.OverLimit, ledger.NoPayment} {
 		if seen[code] < 100 {
@@ -266,6 +268,7 @@ func TestRandomSearchesNeverBookTwice(t *testing.T) {
 type searchStory struct {
 	random  *rand.Rand
 	forgets bool
+	mixed   bool
 	seen    map[ledger.Code]int
 	paid    []ledger.Payment
 	left    map[ledger.Payment]int64 // to return
@@ -297,7 +300,10 @@ func (s *searchStory) tell(t *testing.T) {
 		event, pause := s.random.IntN(1000), time.Duration(s.random.Int64N(int64(grace)))
 		bounds := map[string]uint64{"recent_references": 128 << s.random.IntN(3)}
 		if s.forgets {
-			bounds["references"] = 64 << s.random.IntN(6)
+			bounds["references"], bounds["dated"] = 64<<s.random.IntN(6), 0
+		}
+		if s.mixed && s.random.IntN(2) == 0 {
+			bounds["dated"], bounds["undated"] = 64, 64
 		}
 		for i, h := range nodes {
 			switch {
@@ -326,9 +332,15 @@ func (s *searchStory) draw(h *hostedBank) (c searchedCommand) {
 		p.Submitter, p.From = "bob", 20
 	}
 	p.Reference = ledger.Reference{Text: fmt.Sprint(s.random.Uint64()), Date: time.UnixMilli(h.step.Time + 100_000*int64(s.random.IntN(30)/29)).UTC()}
+	if s.mixed && s.random.IntN(3) == 0 {
+		p.Reference.Date = time.Time{}
+	}
 	kind := s.random.IntN(4)
 	if n := len(s.paid); kind >= 2 && n > 0 {
 		p = s.paid[(n-1-s.random.IntN(min(n, 800)))/16*16]
+	}
+	if s.mixed && !s.forgets && kind == 2 && s.random.IntN(4) == 0 {
+		p.Reference.Date = time.UnixMilli(h.step.Time).UTC()
 	}
 	c = searchedCommand{submitter: p.Submitter, command: ledger.Referenced{Reference: p.Reference, Command: pay(p.From, p.To, p.Amount)}, payment: p}
 	if kind == 3 {
@@ -371,7 +383,7 @@ func BenchmarkRuns(b *testing.B) {
 			before, h := heap(), newHostedBank(b, version, nil)
 			var took time.Duration
 			const perRound = 1 << 20
-			rounds := map[uint64]int{3: 18, 6: 11}[version] // The last is timed.
+			rounds := map[uint64]int{3: 18, 6: 8}[version] // The last is timed.
 			for round := range rounds {
 				commands := make([][]byte, perRound)
 				for i := range commands {
@@ -416,7 +428,7 @@ func TestNoSearchReturnsAPaymentWhoseReturnsAreForgotten(t *testing.T) {
 		h.flood("ann")
 		early := h.search("bob", back)
 		h.searched(ledger.OK, "bob", back)
-		if h.bound(map[string]uint64{"references": 64}); runsGoFirst {
+		if h.bound(map[string]uint64{"references": 64, "dated": 0}); runsGoFirst {
 			h.pass(time.Millisecond)
 		}
 		for _, name := range []string{"bob", "house"} { // Each takes one of ann's blocks.

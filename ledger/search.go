@@ -52,10 +52,6 @@ func (b *book) sees(s *references.Search, submitter string, key Digest) bool {
 	return !b.hasRunBefore(b.namesByText[submitter], b.runs.kept) || b.runs.covers(s, key)
 }
 
-func (b *book) hasRunBefore(n *name, number uint64) bool {
-	return n != nil && len(n.runs) > 0 && row(b.runs.names.Read(n.runs[0])).u64(runNameRunAt) < number
-}
-
 // UseRuns is how a node lets the ledger keep old references on the voters' disks. Programs do not call it.
 // A ledger inside another state machine keeps all its references in memory.
 func (l *Ledger) UseRuns(outermost machine.Machine) references.Ledger {

@@ -10,7 +10,7 @@ import (
 
 // From version 5 on a reference that is forgotten is spent: the start of its key stays for good, so that no other date books it again.
 // Room for that is taken when it is booked, under the bound dated. An operator that sets this to zero has none kept,
-// and a reference's date is then part of it.
+// and a reference's date is then part of it. A ledger whose runs last forgets nothing, and only heeds what earlier versions spent.
 const (
 	spentWidth   = 16
 	spentKeySize = 12
@@ -43,7 +43,7 @@ func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
 	switch {
 	case !caller.ReadsAll:
 		return nil, errNeedsReader
-	case b.bounds[boundDated] == 0 || len(b.namesBySlot) == 0:
+	case b.bounds[boundDated] == 0 || b.runs.last || len(b.namesBySlot) == 0:
 		return nil, fmt.Errorf("%w: no bound counts any dated reference", machine.ErrNotFound)
 	}
 	n := slices.MaxFunc(b.namesBySlot, func(x, y *name) int { return x.everDated() - y.everDated() })
@@ -53,13 +53,11 @@ func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
 	return fixed(room)
 }
 
-// spendReference comes before a reference's row is erased. A move to a run spends it too: runs are forgotten whole, and
-// a false search then books nothing twice. So the bound dated, and not the runs, limits how many are booked.
+// spendReference comes before a forgotten reference's row is erased.
 func (b *book) spendReference(n *name, at slot) {
 	r := row(b.references.Read(at))
 	switch key := Digest(r); {
 	case b.version < 5, key == Digest{}:
-	case b.version >= 6 && b.isSpent(key): // A return brings its payment back from a run.
 	case b.bounds[boundDated] != 0:
 		b.keepSpent(n, key)
 	case b.version == 5:

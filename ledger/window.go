@@ -1,10 +1,12 @@
 package ledger
 
+import "math"
+
 // References are remembered and forgotten in blocks. The block in slot n is the references in the slots from n*blockRows.
 // Each belongs to one name, which fills it in order, so forgetting costs one name's oldest references and nobody else's.
 // References that are dated ahead have blocks of their own, which are forgotten after the others of their time.
 // Otherwise one of them would lift the name's floor over all that it sends until that date.
-// Undated ones have blocks of their own too, which are never forgotten, since no floor could stand in for them.
+// Undated ones have blocks of their own too, which leave only for runs that last, since no floor could stand in for them.
 const (
 	blockRows = 64
 
@@ -40,9 +42,31 @@ const (
 	queueCount
 )
 
-// datedBlocks and maxBlocks are how many blocks of dated references all names have, and may have.
 func (b *book) datedBlocks() int { return b.blocks.Used() - b.undatedBlocks }
-func (b *book) maxBlocks() int   { return b.blocksUnder(boundReferences) }
+
+// windowQueues is how many of a name's queues share the window.
+func (b *book) windowQueues() int {
+	if b.runs.last {
+		return queueCount
+	}
+	return queueUndated
+}
+
+// shareOf is how many blocks a name has in the window.
+func (b *book) shareOf(n *name) (blocks int) {
+	for _, queue := range n.queues[:b.windowQueues()] {
+		blocks += len(queue)
+	}
+	return blocks
+}
+
+// spareBlocks is how many more blocks the window takes. It is negative once its bound has been lowered.
+func (b *book) spareBlocks() int {
+	if b.runs.last {
+		return b.blocksUnder(boundReferences) - b.blocks.Used()
+	}
+	return b.blocksUnder(boundReferences) - b.datedBlocks()
+}
 
 // hasRoom says whether the newest block of a queue can take another reference.
 func (b *book) hasRoom(queue []slot) bool {
@@ -93,15 +117,16 @@ func (b *book) remember(n *name, key Digest, contents uint64, stampAt int, stamp
 }
 
 func (b *book) addBlock(n *name, kind int) {
-	if kind == queueUndated {
-		b.undatedBlocks++
-	} else if b.datedBlocks() >= b.maxBlocks() {
+	if kind < b.windowQueues() && b.spareBlocks() <= 0 {
 		// A name takes room only from one that would still have as much.
 		victim := b.biggestHolder()
-		if n.blockCount() > 0 && n.blockCount()+1 >= victim.blockCount() {
+		if own := b.shareOf(n); own > 0 && own+1 >= b.shareOf(victim) {
 			victim = n
 		}
 		b.cut(victim)
+	}
+	if kind == queueUndated {
+		b.undatedBlocks++
 	}
 	at, bytes := b.blocks.Add()
 	block := row(bytes)
@@ -114,21 +139,26 @@ func (b *book) addBlock(n *name, kind int) {
 	n.queues[kind] = append(n.queues[kind], at)
 }
 
-// oldest gives the queue whose first block a name forgets next, and that block's newest time. The name must have a block.
-func (b *book) oldest(n *name) (queue *[]slot, newest int64) {
-	first := func(queue []slot) int64 { return row(b.blocks.Read(queue[0])).i64(blockNewestAt) }
-	queue = &n.queues[queueDated]
-	if ahead := &n.queues[queueAhead]; len(*queue) == 0 || len(*ahead) > 0 && first(*ahead) < first(*queue) {
-		queue = ahead
+// oldest gives that of a name's first few queues whose first block is the oldest, and that block's newest time. One must have a block.
+func (b *book) oldest(n *name, queues int) (kind int, newest int64) {
+	newest = math.MaxInt64
+	for i, queue := range n.queues[:queues] {
+		if len(queue) == 0 {
+			continue
+		}
+		if first := row(b.blocks.Read(queue[0])).i64(blockNewestAt); first < newest {
+			kind, newest = i, first
+		}
 	}
-	return queue, first(*queue)
+	return kind, newest
 }
 
 // biggestHolder gives the name with the most blocks, and of several the one that got its row first.
 func (b *book) biggestHolder() (biggest *name) {
+	most := -1
 	for _, n := range b.namesBySlot {
-		if biggest == nil || n.blockCount() > biggest.blockCount() {
-			biggest = n
+		if own := b.shareOf(n); own > most {
+			biggest, most = n, own
 		}
 	}
 	return biggest
@@ -140,7 +170,7 @@ func (b *book) cut(n *name) {
 		b.release(n, true)
 		return
 	}
-	_, reach := b.oldest(n)
+	_, reach := b.oldest(n, queueUndated)
 	b.noteCut(n.at, reach)
 	b.forget(n)
 }
@@ -162,8 +192,8 @@ func (b *book) forget(n *name) { b.release(n, len(n.runs) > 0) }
 // release drops a name's oldest block. Unless that goes to a run, it raises the name's floor,
 // so that nothing in it can be booked again unnoticed.
 func (b *book) release(n *name, toRun bool) {
-	queue, _ := b.oldest(n)
-	oldest := (*queue)[0]
+	kind, _ := b.oldest(n, b.windowQueues())
+	oldest := n.queues[kind][0]
 	block, floors := row(b.blocks.Read(oldest)), row(b.names.Write(n.at))
 	floors.setI64(nameLinesFloorAt, max(floors.i64(nameLinesFloorAt), block.i64(blockLineAt)))
 	if toRun {
@@ -173,11 +203,15 @@ func (b *book) release(n *name, toRun bool) {
 	}
 	b.referenceSlots.prefetch(oldest*blockRows, slot(block.u32(blockCountAt)))
 	for i := range slot(block.u32(blockCountAt)) {
-		b.spendReference(n, oldest*blockRows+i)
+		if !toRun {
+			b.spendReference(n, oldest*blockRows+i)
+		}
 		b.erase(oldest*blockRows + i)
 	}
 	b.blocks.Free(oldest)
-	*queue = (*queue)[1:]
+	if n.queues[kind] = n.queues[kind][1:]; kind == queueUndated {
+		b.undatedBlocks--
+	}
 	b.schedule(n)
 }
 
@@ -199,20 +233,28 @@ func (b *book) erase(at slot) {
 func (b *book) schedule(n *name) {
 	b.forgettings.Delete(deadline{n.due, uint64(n.at)})
 	if n.blockCount() > 0 {
-		_, newest := b.oldest(n)
+		_, newest := b.oldest(n, queueUndated)
 		n.due = newest + Remembered.Milliseconds()
 		b.forgettings.Set(deadline{n.due, uint64(n.at)})
 	}
 }
 
+// nextForgetting gives the name whose oldest block is next forgotten for its age.
+func (b *book) nextForgetting() (_ deadline, any bool) {
+	if b.runs.last {
+		return deadline{}, false
+	}
+	return b.forgettings.Min()
+}
+
 // mustShrink says that the window's bound has been lowered.
-func (b *book) mustShrink() bool { return b.datedBlocks() > b.maxBlocks() && !b.runs.backedUp() }
+func (b *book) mustShrink() bool { return b.spareBlocks() < 0 && !b.runs.backedUp() }
 
 func (b *book) forgettingDue() (time int64, any bool) {
 	if b.mustShrink() {
 		return 0, true
 	}
-	next, any := b.forgettings.Min()
+	next, any := b.nextForgetting()
 	if due := b.runs.due; due != 0 && (!any || due < next.time) {
 		return due, true
 	}
@@ -222,7 +264,7 @@ func (b *book) forgettingDue() (time int64, any bool) {
 func (b *book) forgetOld() {
 	b.tendRuns()
 	for range maxForgettings {
-		switch next, any := b.forgettings.Min(); {
+		switch next, any := b.nextForgetting(); {
 		case any && next.time <= b.step.Time:
 			b.forget(b.namesBySlot[next.of])
 		case b.mustShrink():

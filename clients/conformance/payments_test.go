@@ -159,7 +159,7 @@ func balancesAreWhole(b *bank, alice handle) {
 
 func aForgottenDateIsUnknown(b *bank, alice handle) {
 	d := alice.driver
-	b.MustRun("bounds", "references=64")
+	b.MustRun("bounds", "dated=0", "references=64")
 	old := rent("forgotten").with(func(p *payment) { p.DateMS = time.Now().UnixMilli() })
 	d.must(alice.pay(old))
 	later := old.with(func(p *payment) { p.Reference, p.DateMS = "later-", p.DateMS+1 })

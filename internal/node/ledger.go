@@ -72,7 +72,7 @@ func (n *node) checkDatedRoom() {
 	n.alarms.Raise(code,
 		fmt.Sprintf("%s has booked about %d dated references, and under the bound of %d is refused as full after about %d more",
 			bytes.TrimRight(room.Name[:], "\x00"), room.Used, room.Bound, room.Left),
-		"If every node has 30 bytes to spare for each further reference, raise the bound with tally bounds dated=N.")
+		"Run tally upgrade finish, after which no reference is full. Until then raise the bound with tally bounds dated=N, which costs every node 30 bytes a reference.")
 }
 
 // checkCut raises an alarm while the ledger's bound makes it forget references before their time.
@@ -88,5 +88,5 @@ func (n *node) checkCut() {
 	n.alarms.Raise(code,
 		fmt.Sprintf("the ledger holds its bound of %d references, so those of %s reach back %v and not 90 days; older dates are refused",
 			cut.Bound, bytes.TrimRight(cut.Name[:], "\x00"), reach.Round(time.Second)),
-		"Raise the bound with tally bounds references=N. Each further reference takes 37 bytes of every voter's disk, and 3.4 of its memory.")
+		"Raise the bound with tally bounds references=N. Each further reference takes 38 bytes of every voter's disk, and 3.4 of its memory.")
 }

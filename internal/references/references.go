@@ -13,6 +13,7 @@ package references
 
 import (
 	"encoding/binary"
+	"math"
 
 	"tally/machine"
 	"tally/verify"
@@ -23,6 +24,9 @@ const GraceMS = 5000
 
 // AlarmMissing is raised by a voter that cannot search all runs yet.
 const AlarmMissing = "runs_missing"
+
+// ForGood is the capacity of runs that are never forgotten, either for room or for their age.
+const ForGood = math.MaxUint64
 
 // RowSize is the size of a Row.
 const RowSize = 32
@@ -63,7 +67,7 @@ type Catalog struct {
 	// Runs are those that are sealed and not forgotten, numbered from First. Those from Resident on are still in memory.
 	Runs            []Run
 	First, Resident uint64
-	// Capacity is how many rows all runs may have.
+	// Capacity is how many rows all runs may have, or [ForGood].
 	Capacity uint64
 	Keys     Keys
 }

@@ -169,7 +169,7 @@ func TestAReferenceByHandNeedsNoDate(t *testing.T) {
 func TestARunThatReachesABoundSaysWhich(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")
-	s.MustRun("bounds", "undated=128", "open_lines=640")
+	s.MustRun("bounds", "dated=0", "undated=128", "open_lines=640")
 	var rows strings.Builder
 	for i := range 65 {
 		fmt.Fprintf(&rows, "1,2,1,R%d\n", i)
@@ -294,8 +294,9 @@ func TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain(t *testing.T) {
 	s.want(4, "reference_reused", pay(101)...)
 	s.MustRun("find", "reference", "INV-1")
 	s.forgetLines(200)
-	s.want(5, "too_old", pay(300)...)
-	s.want(5, "was used before", "find", "reference", "INV-1", "--date", dated(300))
+	s.want(4, "reference_reused", pay(300)...)
+	s.want(5, "too_old", "transfer", "1", "2", "5", "--reference", "flood 1", "--date", dated(300))
+	s.want(5, "was used before", "find", "reference", "flood 1", "--date", dated(300))
 	s.wantBalance(2, 10)
 }
 
@@ -308,7 +309,7 @@ func TestTheBoundOnReferencesNeverForgetsSilently(t *testing.T) {
 		t.Errorf("entry %s booked the reference, and %s is found", index, found)
 	}
 	s.want(4, "not booked", "find", "reference", "SECOND")
-	s.MustRun("bounds", "references=128")
+	s.MustRun("bounds", "dated=0", "references=128")
 	for n := 0; n < 400; n += 100 {
 		s.forgetLines(n)
 	}

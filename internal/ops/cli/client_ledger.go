@@ -74,7 +74,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 		return a.submit(command, f, built)
 	}
 	command.Flags().StringVar(&reference, "reference", "", "your own `text` for this command, under which it is booked only once")
-	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command (default none, and the reference is never forgotten)")
+	command.Flags().StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time: when you first made the command (default none)")
 	command.Flags().Uint64Var(&after, "after", 0, "to try a refused reference again: the `index` of the entry that last refused it")
 	return f.add(command)
 }

@@ -27,3 +27,15 @@ func TestAReferenceIsRememberedForNinetyDaysAtAnyRate(t *testing.T) {
 		t.Errorf("a reference of ten minutes ago is forgotten: %+v", out)
 	}
 }
+
+// Small bounds stand for the defaults at full rate.
+func TestAnHonestOwnerMeetsNoWallOfReferences(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("bounds", "recent_references=128", "dated=256", "undated=256")
+	var flood strings.Builder
+	for n := range 2000 {
+		fmt.Fprintf(&flood, `{"opaque": "", "reference": {"text": "dated %d", "date": %q}}`+"\n", n, time.Now().UTC().Format(time.RFC3339))
+		fmt.Fprintf(&flood, `{"opaque": "", "reference": {"text": "undated %d"}}`+"\n", n)
+	}
+	s.want(0, "4000 booked", "bulk", s.writePayable("flood", flood.String()), "--batch", "flood")
+}

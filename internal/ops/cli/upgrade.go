@@ -223,7 +223,7 @@ func (a *app) boundsCommand() *cobra.Command {
 		Short: "Show or change the limits on what the state machine holds",
 		Long:  "The limits are in the log, so every node changes at the same entry. A lower limit removes no account, hold or file.",
 		Example: `  tally bounds
-  tally bounds dated=134217728`,
+  tally bounds holds=500000`,
 		RunE: func(command *cobra.Command, args []string) error {
 			changes := map[string]uint64{}
 			for _, arg := range args {

@@ -56,7 +56,7 @@ func (k *Keeper) raiseAlarms(ctx context.Context, c *references.Catalog) {
 	set("search_refuted", k.settleDispute(ctx), "Check the memory and the build of the faulty voter, and restart it. Then run tally audit.")
 	if space, err := k.cfg.FS.Space(k.cfg.Dir); err == nil {
 		set("runs_outgrow_host", outgrows(c, now, float64(space.Free), float64(k.cfg.Memory)),
-			"Give the voters more, or keep fewer references with tally bounds references=N. docs/sizing.md has the costs.")
+			`Give the voters more: docs/sizing.md has the costs. Or have the ledger forget old references, as docs/references.md says under "Forgetting".`)
 	}
 }
 
@@ -77,36 +77,46 @@ func (k *Keeper) missing(c *references.Catalog) error {
 		k.unfetched.within(4*ongoing))
 }
 
-// outgrows says whether the runs will need more than the host has within a week, at the pace of the newest ones.
-func outgrows(c *references.Catalog, now int64, freeDisk, memory float64) error {
-	const newest, fewRows, dayMS = 32, 1 << 22, 24 * 3600 * 1000
-	var rows, lately float64
-	since := now
-	for i, run := range c.Runs {
-		if rows += float64(run.Rows); since < now {
-			lately += float64(run.Rows)
-		} else if i >= len(c.Runs)-newest && run.Stored() {
+// dailyRows is the pace at which some of the newest runs have filled.
+func dailyRows(c *references.Catalog, newest int, now int64) float64 {
+	const dayMS = 24 * 3600 * 1000
+	rows, since := 0, now
+	for _, run := range c.Runs[max(0, len(c.Runs)-newest-1):] {
+		if since < now {
+			rows += run.Rows
+		} else if run.Stored() {
 			since = run.Until - references.GraceMS
 		}
 	}
-	if since >= now {
-		return nil
+	return float64(rows) * dayMS / float64(max(1, now-since))
+}
+
+// outgrows says whether the runs will need more than the host has within a week. It heeds the last two runs alone too, so that a step in the load shows at once.
+func outgrows(c *references.Catalog, now int64, freeDisk, memory float64) error {
+	const fewRows = 1 << 22
+	var rows float64
+	for _, run := range c.Runs {
+		rows += float64(run.Rows)
 	}
-	daily := lately * dayMS / float64(now-since)
-	coming := max(rows, min(rows+7*daily, 90*daily, float64(c.Capacity)))
+	daily := max(dailyRows(c, 2, now), dailyRows(c, 32, now))
+	coming := rows + 7*daily
+	if c.Capacity != references.ForGood {
+		coming = max(rows, min(coming, 90*daily, float64(c.Capacity)))
+	}
 	if rows < fewRows {
 		// So few may be one burst, which says little of a week. A host that cannot hold even those is short all the same.
 		coming = min(coming, fewRows)
 	}
-	short := func(needed float64, of string, has float64) error {
-		return fmt.Errorf("at their present pace the old references will reach %s within a week, and need %s %s %s",
-			humanize.Comma(int64(coming)), humanize.Bytes(uint64(needed)), of, humanize.Bytes(uint64(has)))
+	what, room := "80% of this voter's free disk", rows+0.8*freeDisk/runs.DiskPerRow
+	if inMemory := memory / 2 / runs.MemoryPerRow; memory > 0 && inMemory < room {
+		what, room = "half of this voter's memory", inMemory
 	}
-	if more := (coming - rows) * runs.DiskPerRow; more > 0.8*freeDisk {
-		return short(more, "more of a disk that has room for", freeDisk)
+	switch {
+	case coming <= room:
+		return nil
+	case rows >= room:
+		return fmt.Errorf("the %s old references take over %s", humanize.Comma(int64(rows)), what)
 	}
-	if needed := coming * runs.MemoryPerRow; memory > 0 && needed > memory/2 {
-		return short(needed, "of memory, which is over half of this voter's", memory)
-	}
-	return nil
+	return fmt.Errorf("at %s a day, the old references will take %s in about %.0f hours. Each day adds %s on its disk and %s in its memory",
+		humanize.Comma(int64(daily)), what, 24*(room-rows)/daily, humanize.Bytes(uint64(daily*runs.DiskPerRow)), humanize.Bytes(uint64(daily*runs.MemoryPerRow)))
 }

@@ -107,8 +107,33 @@ func TestTheAlarmComesLongBeforeTheRunsFillAHost(t *testing.T) {
 			now += int64(1000 * runRows / c.rate)
 			catalog.Runs = append(catalog.Runs, references.Run{Rows: runRows, Root: verify.Hash{1}, Until: now + references.GraceMS})
 		}
-		if err := outgrows(catalog, now, c.disk, c.memory); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+		if err := outgrows(catalog, now, c.disk, c.memory); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want+" in about") {
 			t.Errorf("%+v: %v", c, err)
 		}
+	}
+}
+
+func TestTheAlarmFollowsAStepInTheLoadWhileRunsAreKeptForGood(t *testing.T) {
+	t.Parallel()
+	const runRows, gb = 1 << 21, 1e9
+	catalog, now := &references.Catalog{Capacity: references.ForGood}, int64(logtest.Start)
+	fill := func(runs int, rate int64) error {
+		for range runs {
+			now += 1000 * runRows / rate
+			catalog.Runs = append(catalog.Runs, references.Run{Rows: runRows, Root: verify.Hash{1}, Until: now + references.GraceMS})
+		}
+		return outgrows(catalog, now, 2000*gb, 64*gb)
+	}
+	if err := fill(100, 100); err != nil {
+		t.Errorf("at 100 a second: %v", err)
+	}
+	if err := fill(2, 40_000); err == nil || !strings.Contains(err.Error(), "memory in about 64 hours") {
+		t.Errorf("two minutes after a step to 40,000 a second: %v", err)
+	}
+	if err := fill(40, 100); err != nil {
+		t.Errorf("after the peak: %v", err)
+	}
+	if err := fill(4400, 100); err == nil {
+		t.Error("three years at 100 a second have filled the memory unnoticed")
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 func TestAnAlarmComesBeforeAnOwnersDatedReferencesAreRefused(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{})
+	c := testcluster.Start(t, testcluster.Options{FifthRules: true}) // Version 6 refuses none.
 	c.MustRun("bounds", "dated=256")
 	admin := c.Client("admin")
 	for i := range 65 { // of 128

@@ -556,7 +556,7 @@ type Reference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// When the sender first made the command: 2027-01-05, or an RFC 3339 time. It stays the same on a resend.
-	// With none the reference is never forgotten, and counts against the bound "undated".
+	// With none the reference is undated.
 	Date          string `protobuf:"bytes,2,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

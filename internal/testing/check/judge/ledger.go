@@ -51,15 +51,21 @@ func (f *facts) bookedOnce(v *Verdict) {
 		spec.Reference
 	}
 	booked, returned := map[key]int{}, map[key]int64{}
+	book := func(i int, k key) {
+		first, twice := booked[k]
+		v.that(!twice, "%s's reference %q is booked at %d and at %d", k.submitter, k.Text, first, i)
+		booked[k] = i
+	}
 	for i, e := range f.Log {
 		c, ok := spec.Decode(e.Command)
 		if !ok || e.Kind != record.KindCommand || !bytes.HasPrefix(e.Result, []byte{2, byte(spec.OK)}) {
 			continue
 		}
 		if c.Under != nil {
-			first, twice := booked[key{spec.Sender(e), *c.Under}]
-			v.that(!twice, "%s's reference %q is booked at %d and at %d", e.Submitter, c.Under.Text, first, i)
-			booked[key{spec.Sender(e), *c.Under}] = i
+			book(i, key{spec.Sender(e), *c.Under})
+		}
+		if c.Under != nil && e.Index >= f.ledger.TextsKeptFrom() {
+			book(i, key{spec.Sender(e), spec.Reference{Text: c.Under.Text}}) // whatever its date
 		}
 		if payment := (key{c.Name, c.Earlier}); c.Op == spec.OpReturn {
 			returned[payment] += c.Number

@@ -211,6 +211,9 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 			l.forgetExcess()
 		}
 	}
+	if !l.keepsTexts() {
+		l.textsKeptFrom = e.Index + 1
+	}
 	if l.secret != nil {
 		o.Lines = slices.SortedFunc(slices.Values(l.lines), func(a, b record.Line) int { return cmp.Compare(a.Account, b.Account) })
 		o.Stamp = l.stamp(e, o.Lines)

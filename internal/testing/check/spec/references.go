@@ -46,6 +46,8 @@ type memory struct {
 	names map[string]*namespace
 	order []*namespace // in which the ledger met the names
 	count uint64       // of blocks
+
+	textsKeptFrom uint64
 }
 
 func (m *memory) meet(name string) *namespace {
@@ -72,7 +74,7 @@ func (m *memory) Floor(name string, size uint64) int64 {
 	return 0
 }
 
-// Spent reports whether the name's reference was forgotten under version 5 or later, within size entries.
+// Spent reports whether the name's reference was forgotten and its text kept, within size entries.
 func (m *memory) Spent(name, text string, size uint64) bool {
 	return m.names[name] != nil && m.names[name].spent[text].at(size)
 }
@@ -192,14 +194,22 @@ func (l *Ledger) remember(b *Booking) {
 	*last = append(*last, b)
 }
 
-// mostBlocks knows nothing of runs, searches or disks, since none of those may show in a result.
-// A bound that makes the ledger use them is one that no schedule reaches.
+// mostBlocks knows nothing of runs, searches or disks, since none of those may show in a result. Version 6 forgets nothing
+// unless the bound dated is 0, and no schedule has runs then.
 func (l *Ledger) mostBlocks() uint64 {
-	if recent, set := l.bounds["recent_references"]; set && l.version >= 6 && l.bounds["references"] >= 2*recent {
+	if l.version >= 6 && l.keepsTexts() {
 		return latest
 	}
 	return l.blocksUnder("references")
 }
+
+func (f *facts) keepsTexts() bool {
+	dated, set := f.bounds["dated"]
+	return f.version >= 5 && (!set || dated != 0)
+}
+
+// TextsKeptFrom is the entry from which on no text that is booked may be booked again, under any date.
+func (l *Ledger) TextsKeptFrom() uint64 { return l.textsKeptFrom }
 
 func (m *memory) largest() *namespace {
 	return slices.MaxFunc(m.order, func(a, b *namespace) int { return a.size() - b.size() }) // the first of several
@@ -212,7 +222,7 @@ func (l *Ledger) forget(n *namespace) {
 	}
 	floor := n.floor.at(latest)
 	for _, b := range (*blocks)[0] {
-		floor, n.spent[b.Text] = max(floor, b.Date), n.spent[b.Text].with(l.index, l.version >= 5)
+		floor, n.spent[b.Text] = max(floor, b.Date), n.spent[b.Text].with(l.index, l.keepsTexts())
 		if h := l.Hold(b.Index, latest); h != nil && l.version >= 3 {
 			h.outlasts = b
 		} else {

@@ -121,6 +121,9 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		if again := t.anyBooked(); again.user != nil {
 			again.Amount += anyOf[int64](0, 0, 0, 1)
 			again.Payee = anyOf("", again.Payee)
+			if oneIn(4) {
+				again.Under = &spec.Reference{Text: again.Under.Text, Date: anyOf(spec.NoDate, time.Now().UnixMilli())}
+			}
 			return anyOf(again.user, again.user, again.user, user), again.Command
 		}
 	case kind < 91:
@@ -137,6 +140,8 @@ func (t *Traffic) drawCommand() (*User, spec.Command) {
 		date := time.Now().UnixMilli()
 		if oneIn(60) {
 			date = anyOf(0, spec.NoDate, spec.NoDate, date-60_000, date+25*time.Hour.Milliseconds())
+		} else if oneIn(5) {
+			date = spec.NoDate
 		}
 		c.Under = &spec.Reference{Text: fmt.Sprintf("Nº %x", rand.Uint64()), Date: date}
 	}

@@ -30,7 +30,7 @@ public record Payment(long from, long to, long amount, String reference, Optiona
     Checks.atLeast(0, "after", after);
   }
 
-  /** A payment with no date, payee, asset or memo. The ledger never forgets an undated reference, but holds only so many. */
+  /** A payment with no date, payee, asset or memo. */
   public static Payment of(long from, long to, long amount, String reference) {
     return new Payment(from, to, amount, reference, Optional.empty(), "", "", "", 0);
   }
