@@ -71,7 +71,7 @@ func (k *Keeper) missing(c *references.Catalog) error {
 		if k.folder.Next(c.First) >= c.Resident || time.Since(k.began) < time.Second/2 {
 			return nil
 		}
-		return errors.Join(errors.New("this voter is still reading its runs of references, and takes no command that they might bear on"), k.unindexed.within(ongoing))
+		return errors.Join(errors.New("this voter cannot search all its runs of references yet, and takes no command that they might bear on"), k.unindexed.within(ongoing))
 	}
 	return errors.Join(fmt.Errorf("this voter lacks %d of %d runs of references, and takes no command that they might bear on", lacked, len(c.Runs)),
 		k.unfetched.within(4*ongoing))

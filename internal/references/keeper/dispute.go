@@ -12,10 +12,11 @@ import (
 
 // dispute is another seat's search that this voter's runs contradict. Either of the two may be the faulty one.
 type dispute struct {
-	seat   string
-	search references.Search
-	cause  error
-	at     time.Time
+	seat    string
+	search  references.Search
+	cause   error
+	at      time.Time
+	outcome string // what this voter has done with the batch
 
 	verdict error // only settleDispute uses it
 }
@@ -38,8 +39,8 @@ func (k *Keeper) settleDispute(ctx context.Context) error {
 		case slices.Equal(s.Found, d.search.Found):
 			d.verdict = fmt.Errorf("this voter is faulty: it has refuted a search on which seats %s and %s agree", d.seat, third.Name)
 		case differs == nil:
-			d.verdict = fmt.Errorf("the voter in seat %s is faulty, as seat %s confirms, so this one ignores its batch. Of its search: %w", d.seat, third.Name, d.cause)
+			d.verdict = fmt.Errorf("the voter in seat %s is faulty, as seat %s confirms, and this one %s. Of its search: %w", d.seat, third.Name, d.outcome, d.cause)
 		}
 	}
-	return cmp.Or(d.verdict, fmt.Errorf("this voter and seat %s disagree on a search, and the third has not said which is faulty. This one ignores that batch. Of the search: %w", d.seat, d.cause))
+	return cmp.Or(d.verdict, fmt.Errorf("this voter and seat %s disagree on a search, and the third has not said which is faulty. This one %s. Of the search: %w", d.seat, d.outcome, d.cause))
 }

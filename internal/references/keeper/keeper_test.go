@@ -11,6 +11,7 @@ import (
 	"tally/internal/net/transport"
 	"tally/internal/references"
 	"tally/internal/references/referencestest"
+	"tally/internal/references/runs"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
@@ -135,5 +136,58 @@ func TestTheAlarmFollowsAStepInTheLoadWhileRunsAreKeptForGood(t *testing.T) {
 	}
 	if err := fill(4400, 100); err == nil {
 		t.Error("three years at 100 a second have filled the memory unnoticed")
+	}
+}
+
+func TestAFalseSearchThatAWipedVoterHadToPassIsFoundOutOnceItHasTheRuns(t *testing.T) {
+	t.Parallel()
+	for _, honest := range []bool{true, false} {
+		b, whole, wiped := twoVoters(t)
+		sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
+		var s references.Search
+		if testkit.Must(t, s.Parse(sound)); !honest {
+			s.Found = nil
+		}
+		if wiped.Refutes("b", s.Append(nil)) {
+			t.Fatal("a voter with no runs has refuted a search")
+		}
+		for _, run := range b.Catalog().Runs {
+			wiped.checkAgain(t.Context(), b.Catalog())
+			testkit.Must(t, wiped.folder.Save(runs.IDOf(run), logtest.Must(whole.folder.Read(t.Context(), runs.IDOf(run), copyRate))))
+			wiped.index(t.Context(), b.Catalog())
+		}
+		wiped.checkAgain(t.Context(), b.Catalog())
+		if alarms := wiped.alarms(t); (alarms == "search_refuted") == honest || len(wiped.unchecked.take()) > 0 {
+			t.Errorf("of a search that was true (%v), the alarms are %q, or it still waits", honest, alarms)
+		}
+	}
+}
+
+func TestAVoterWithNoMemoryForItsFiltersGoesOnWithoutThem(t *testing.T) {
+	t.Parallel()
+	b, whole, _ := twoVoters(t)
+	settings := whole.cfg
+	settings.Memory = 500 // enough for one of the two runs
+	small := logtest.Must(New(settings))
+	small.index(t.Context(), b.Catalog())
+	_, refused := small.Search(logtest.Must(verify.NewRun(referencestest.Note("ann", 999), referencestest.Note("bob", 0))).Bytes())
+	if missing := small.missing(b.Catalog()); len(refused) != 2 || refused[0] == nil || refused[1] != nil || missing == nil || !strings.Contains(missing.Error(), "from 2 on") {
+		t.Errorf("it refused %v, and says: %v", refused, missing)
+	}
+}
+
+func TestNoNewRunTakesTheLastRoomFromTheLog(t *testing.T) {
+	t.Parallel()
+	b, fsys := referencestest.New(), disk.NewMem()
+	fsys.SetCapacity(1 << 20)
+	testkit.Must(t, disk.WriteFile(fsys, "/log", make([]byte, 1<<20-60<<10)))
+	view := func() *replica.View { return &replica.View{} }
+	w := &writer{logtest.Must(New(Config{FS: fsys, Dir: "/data", Voter: true, View: view, ReadRun: b.Runs().ReadRun})), map[uint64]*written{}}
+	if w.write(t.Context(), b.Catalog()); len(logtest.Must(w.folder.List())) != 0 || w.unwritten.within(ongoing) == nil {
+		t.Error("a run was written, or no alarm says that it was not")
+	}
+	testkit.Must(t, fsys.Remove("/log"))
+	if w.write(t.Context(), b.Catalog()); len(logtest.Must(w.folder.List())) != 2 {
+		t.Error("the runs are not written once there is room")
 	}
 }

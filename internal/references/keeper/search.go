@@ -102,15 +102,17 @@ func unstored(c *references.Catalog) (rows int) {
 }
 
 // Refutes implements voter.Searcher. What this voter lacks, or cannot read in time, it takes on the other's word:
-// otherwise one wiped voter and one that is down would stop the log.
+// otherwise one wiped voter and one that is down would stop the log. It checks those later.
 func (k *Keeper) Refutes(seat string, search []byte) bool {
 	var s references.Search
 	if s.Parse(search) != nil {
 		return false // The ledger takes it for no search at all.
 	}
-	_, err := k.folder.Verify(&s, checkPatience)
+	whole, err := k.folder.Verify(&s, checkPatience)
 	if err != nil {
-		k.dispute.Store(&dispute{seat: seat, search: s, cause: err, at: time.Now()})
+		k.dispute.Store(&dispute{seat: seat, search: s, cause: err, at: time.Now(), outcome: "ignores that batch"})
+	} else if !whole {
+		k.unchecked.add(uncheckedSearch{seat, s})
 	}
 	return err != nil
 }

@@ -42,6 +42,10 @@ func (w *writer) write(ctx context.Context, c *references.Catalog) {
 }
 
 func (w *writer) save(run references.Run) bool {
+	if err := w.roomOnDisk(run); err != nil {
+		w.unwritten.note(err)
+		return false
+	}
 	rows := runs.ReadRows(run, w.cfg.ReadRun)
 	if rows == nil {
 		return false
