@@ -114,3 +114,27 @@ func TestAnotherLeadersLatencyIsNotBlamedOnTheBacklog(t *testing.T) {
 		t.Errorf("it allows %d MB/s, want 56", got)
 	}
 }
+
+func TestTheFloorDoesNotYieldToLatencyThatAHostCausesByItself(t *testing.T) {
+	b, size := NewGentleBudget(1e6, 96e6), uint64(1)
+	after := func(ticks int, latency time.Duration, inUse bool) int {
+		for range ticks {
+			if inUse {
+				b.Spend(100_000, 1000)
+			}
+			size += 2000
+			b.adjust(latency, 1, size)
+		}
+		return int(b.limiter.Limit()/1e6 + 0.5)
+	}
+	for range 8 {
+		after(5, 150*time.Millisecond, false)
+		after(40, 40*time.Millisecond, false)
+	}
+	if got := after(20, 110*time.Millisecond, true); got != 30 {
+		t.Errorf("at a latency that it has often had it allows %d MB/s, want 30", got)
+	}
+	if got := after(20, 200*time.Millisecond, true); got != 9 {
+		t.Errorf("beyond that it allows %d MB/s, want 9", got)
+	}
+}
