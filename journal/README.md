@@ -106,6 +106,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 |---|---|---|
 | [a-striped-feed](a-striped-feed.md) | Sealed Reed-Solomon stripes | |
 | [weak-hosts](weak-hosts.md) | Why learners on weak hosts slowed all others, with [a patch that lost](weak-hosts.moves.patch) | |
+| [room-for-a-backlog](room-for-a-backlog.md) | Relieving weak relays before they lag, and what limits a herd's catching up | |
 | [a-herd-that-backs-off](a-herd-that-backs-off.md) | What 400 starved learners dial | |
 | [congestion-in-the-feed](congestion-in-the-feed.md) | What collapsed on narrow and lossy links | |
 | [pacing-the-feed](pacing-the-feed.md) | One paced rate for a relay's connections | |

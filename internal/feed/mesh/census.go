@@ -1,11 +1,13 @@
 package mesh
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"tally/internal/base/wire"
 	"tally/internal/feed/roster"
+	"tally/internal/feed/stripe"
 )
 
 // maxReports bounds what a node remembers of names that its peers report.
@@ -28,6 +30,20 @@ func (r report) signed() []byte {
 	w.U8(r.Late)
 	w.I64(r.Made)
 	return w
+}
+
+// A report's Late has the count of late stripes, and above that the steps by which the learner lacks ample room.
+const (
+	lateValues = stripe.Count + 1
+	roomSteps  = 10
+)
+
+func (r *report) setStrain(late int, room float64) {
+	r.Late = uint8(late + lateValues*int(math.Round(roomSteps*max(0, 1-room/roster.AmpleRoom))))
+}
+
+func (r report) strain() (late int, room float64) {
+	return int(r.Late % lateValues), roster.AmpleRoom * max(0, 1-float64(r.Late/lateValues)/roomSteps)
 }
 
 // repeats reports whether a signed report is no newer than the last. A clock that was far ahead may have been set since.
@@ -53,7 +69,7 @@ func (n *Node) ownReport() report {
 // sendCensus passes up the learner's own report, and those that have come since the last time. The caller holds mu.
 func (l *learner) sendCensus(now time.Duration) {
 	list := census{l.ownReport()}
-	list[0].Late = uint8(l.policy.Status().Lateness())
+	list[0].setStrain(l.policy.Status().Lateness(), l.room)
 	list[0].Made = time.Now().UnixMilli()
 	list[0].Signature = l.cfg.Keys.SignReport(list[0].signed())
 	for _, r := range l.reports {
@@ -110,7 +126,9 @@ func (n *Node) takeCensus(now time.Duration, l *link, list census) {
 		n.reports[r.Name] = heardReport{r, now}
 		if n.sealer != nil {
 			n.sealer.keeper.Heard(time.Now(), r.Name)
-			n.sealer.keeper.Reported(time.Now(), r.Name, r.Lag, int(r.Late))
+			late, room := r.strain()
+			n.sealer.keeper.Reported(time.Now(), r.Name, r.Lag, late)
+			n.sealer.keeper.HasRoom(time.Now(), r.Name, room)
 		}
 	}
 }

@@ -29,5 +29,6 @@ func (l *learner) logLag(now time.Duration) {
 	s := l.policy.Status()
 	l.cfg.Logger.Info("behind the log", "lag", lag.Round(time.Millisecond), "entries_per_s", perSecond(int(l.held.Size-in.size)),
 		"stripes_kb_s", perSecond(in.stripes/1000), "repairs_kb_s", perSecond(in.repairs/1000), "ranges_kb_s", perSecond(in.ranges/1000),
-		"waiting_blocks", len(l.parcels), "delay", l.policy.Delay().Round(time.Millisecond), "muted", s.Muted, "late_stripes", s.Late.Len(), "children", l.position.Children)
+		"waiting_blocks", len(l.parcels), "delay", l.policy.Delay().Round(time.Millisecond), "muted", s.Muted,
+		"idle_percent", int(100*l.room), "late_stripes", s.Late.Len(), "children", l.position.Children)
 }

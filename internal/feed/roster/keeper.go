@@ -35,6 +35,8 @@ type Keeper struct {
 	plannedAt time.Time
 	learners  map[string]*dossier
 	followed  Roster
+	usualRoom float64
+	weighedAt time.Time // when that was worked out
 }
 
 // dossier is what a voter has heard of one name.
@@ -354,7 +356,7 @@ func (p *planner) verdict(m Member, d *dossier) Standing {
 		}
 	}
 	switch {
-	case complaints < max(1, min(accusers, p.present/2)) && d.strain.overwhelmed(p.now) && 2*p.behind <= p.present:
+	case complaints < max(1, min(accusers, p.present/2)) && p.needsRelief(&d.strain):
 		return Slow
 	case complaints < max(1, min(accusers, p.present/2)):
 		return Relay
@@ -362,6 +364,10 @@ func (p *planner) verdict(m Member, d *dossier) Standing {
 		return Liar
 	}
 	return Slow
+}
+
+func (p *planner) needsRelief(s *strain) bool {
+	return 2*p.behind <= p.present && (s.overwhelmed(p.now) || s.tight() && p.demoted < p.present/sparedShare)
 }
 
 // reachable gives the result of a probe that is no older than age, or else asks for one.

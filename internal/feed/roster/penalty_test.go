@@ -136,3 +136,30 @@ func TestTheRosterStandsWhileALargeHerdIsFarBehind(t *testing.T) {
 		t.Errorf("%v are slow once the herd is current, want one", o.with(Slow))
 	}
 }
+
+func TestRelaysWithNoRoomAreRelievedBeforeTheyLag(t *testing.T) {
+	o, members := newOffice(32), rosterOf(32).Members
+	report := func(d time.Duration, usual float64, first ...float64) {
+		for ; d > 0; d -= time.Second {
+			for i, room := range append(first, slices.Repeat([]float64{usual}, len(members)-len(first))...) {
+				o.HasRoom(o.now, members[i].Name, room)
+			}
+			o.follow(time.Second)
+		}
+	}
+	report(time.Minute, 0.24, 0.16)
+	report(time.Minute, 0.04, 0)
+	report(Silence, 0.24)
+	report(time.Second, 0.24, 0)
+	if report(Silence, 0.24); len(o.with(Slow)) != 0 {
+		t.Fatalf("%v are slow, though each had room, or no other had, or it lacked it only for a moment", o.with(Slow))
+	}
+	report(Silence, 0.24, 0.08, 0.04, 0.04, 0.04, 0.04)
+	report(2*time.Minute, 0.24, 0.08, 0.16, 0.16, 0.16, 0.16)
+	if slow := o.with(Slow); len(slow) != 32/sparedShare || slices.Contains(slow, members[0].Name) {
+		t.Fatalf("%v are slow, want the four that had least room, and still have little as leaves", slow)
+	}
+	if report(leastRelief+2*Silence, 0.24); len(o.with(Relay)) != 32 {
+		t.Errorf("%v are still slow once they have room", o.with(Slow))
+	}
+}

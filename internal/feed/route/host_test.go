@@ -1,10 +1,13 @@
 package route
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
+
+	"tally/internal/feed/roster"
 )
 
 // costs is a learner's processor time, in nanoseconds a byte, and for each message that it reads or writes.
@@ -29,6 +32,9 @@ type host struct {
 	spells   []spell
 	free     [2]time.Duration // by the host's own clock, which stands still in a pause
 	used     time.Duration
+
+	lookedAt, idleThen time.Duration
+	idleShare          float64
 }
 
 // spell is a time between two pauses.
@@ -83,6 +89,18 @@ func (h *host) book(now, cost time.Duration) time.Duration {
 	*free, h.used = max(*free, s.own+max(0, now-s.at))+cost, h.used+cost
 	s = h.spellWhere(func(s spell) bool { return s.own+s.length > *free })
 	return s.at + *free - s.own
+}
+
+// room is the share of the time in which the processors have lately been idle, as a report gives it.
+func (h *host) room(now time.Duration) float64 {
+	if h == nil {
+		return roster.AmpleRoom
+	}
+	s := h.spellWhere(func(s spell) bool { return s.at+s.length > now })
+	idle := s.own + max(0, now-s.at) - h.used/2
+	h.idleShare += (max(0, float64(idle-h.idleThen))/float64(now-h.lookedAt) - h.idleShare) / 2
+	h.lookedAt, h.idleThen = now, idle
+	return min(roster.AmpleRoom, math.Round(25*h.idleShare)/25)
 }
 
 // work does something once the node's host has found the time for it.

@@ -153,7 +153,11 @@ func (w *world) keep() {
 		}
 		w.keeper.Heard(w.clock(), n.name)
 		lag, late := time.Duration(w.head().Time-n.held.Time)*ms, n.policy.Status().Lateness()
-		w.after(500*ms, func() { w.keeper.Reported(w.clock(), n.name, lag, late) }) // It waits for a relay's own.
+		room := n.host.room(w.now)
+		w.after(500*ms, func() { // It waits for a relay's own.
+			w.keeper.Reported(w.clock(), n.name, lag, late)
+			w.keeper.HasRoom(w.clock(), n.name, room)
+		})
 		if !n.policy.position.Listed {
 			w.keeper.Asked(w.clock(), roster.Member{Name: n.name, Address: n.name})
 		}
