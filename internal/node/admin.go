@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -30,8 +32,33 @@ func (c voterControl) Swap(ctx context.Context, request *tallyv1.SwapRequest) (u
 		return 0, refusal(ctx, err)
 	}
 	c.Logger.Info("asked to swap a seat", "by", pki.IdentityFrom(ctx).Name, "seat", swap.Seat, "to", swap.Identity)
+	// A swap may be what mends a log that takes no entry, so it goes on without its record, which then follows it.
+	members := c.replica.Trust().History().Membership()
+	seat, exists := members.SeatNamed(swap.Seat)
+	unrecorded := exists && members.Seats[seat].Identity == swap.Outgoing && c.recordRequest(ctx, swap) != nil
 	index, err := c.voter.Swap(ctx, swap)
+	if unrecorded && err == nil {
+		if err := c.recordRequest(ctx, swap); err != nil {
+			c.Logger.Warn("the log may not say who asked for a swap", "index", index, "error", err)
+		}
+	}
 	return index, refusal(ctx, err)
+}
+
+// recordPatience is how long a swap waits for the record of its request.
+const recordPatience = 2 * time.Second
+
+// recordRequest logs who asks for a swap, which a membership cannot say. A request that is repeated is logged once.
+func (c voterControl) recordRequest(ctx context.Context, swap voter.Swap) error {
+	facts, asker := c.replica.Facts(), pki.IdentityFrom(ctx).Name
+	row, request := facts.Get(verify.FactSwap, swap.Seat), strings.Join([]string{swap.Outgoing, swap.Identity, swap.Address, asker}, " ")
+	if facts.Rules() < verify.SixthRules || string(row.Value) == request {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, recordPatience)
+	defer cancel()
+	_, err := c.voter.Amend(ctx, asker, row.Set([]byte(request)))
+	return err
 }
 
 func (c voterControl) PrepareSwap(ctx context.Context, request *tallyv1.SwapRequest) error {

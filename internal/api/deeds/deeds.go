@@ -13,7 +13,7 @@ import (
 
 // Deed is what an entry of the voters' own did. It never shows the secret of the salts.
 type Deed struct {
-	// Asker is the credential at whose request a voter logged it. It is empty if the voter acted by itself, and for a membership.
+	// Asker is the credential at whose request a voter logged it. It is empty if the voter acted by itself, and for a membership, whose request has an entry of its own.
 	Asker   string
 	Summary string
 }
@@ -52,6 +52,10 @@ func describe(c verify.Change) string {
 		return fmt.Sprintf("set the bound %s to %d", c.Key, row.Number())
 	case c.Type == verify.FactRules:
 		return fmt.Sprintf("set the rules of the %s to %d", c.Key, row.Number())
+	case c.Type == verify.FactSwap:
+		if request := strings.Fields(string(c.Value)); len(request) >= 3 {
+			return fmt.Sprintf("request to swap the seat %s from %s to %s at %s", c.Key, request[0], request[1], request[2])
+		}
 	case c.Type == verify.FactHolder:
 		return describeHolder(row)
 	case c.Type == verify.FactTrust && strings.HasPrefix(c.Key, enrol.RevokedPrefix):
