@@ -10,19 +10,19 @@ import (
 )
 
 func (b *book) batchState(owner, batch string, file Digest) BatchState {
-	n, x := b.namesByText[owner], b.batchesByName[batchKey{owner, batch}]
-	r := b.batchRow(x)
+	n, x := b.namesByText[owner], b.batches.byName[batchKey{owner, batch}]
+	r := b.batches.row(x)
 	return BatchState{
 		Began: r.u64(batchBeganAt), Paid: Digest(r[batchPaidAt:]), Booked: r.u32(batchBookedAt), Repeated: r.u32(batchRepeatedAt),
 		Unlisted: r.u32(batchUnlistedAt), Open: x != nil && r.u64(batchClosedAt) == 0,
 		Run: r.u64(batchRunAt), File: Digest(r[batchFileAt:]), Lines: r.u32(batchLinesAt), Done: r.u32(batchDoneAt), Refused: r.u32(batchRefusedAt),
-		Waived: r.u64(batchWaivedAt), Forgotten: max(b.forgotten(n), b.notesBegan()), Twin: b.twin(n, x, file),
+		Waived: r.u64(batchWaivedAt), Forgotten: max(b.forgotten(n), b.notesBegan()), Twin: b.batches.twin(n, x, file),
 	}
 }
 
 func (b *book) standing(owner, batch string, file Digest) BatchStanding {
-	x := b.batchesByName[batchKey{owner, batch}]
-	s := BatchStanding{BatchState: b.batchState(owner, batch, file), Compared: b.marksOf(x).u64(markComparedAt), Decided: b.marksOf(x).u64(markDecidedAt)}
+	x := b.batches.byName[batchKey{owner, batch}]
+	s := BatchStanding{BatchState: b.batchState(owner, batch, file), Compared: b.batches.marksOf(x).u64(markComparedAt), Decided: b.batches.marksOf(x).u64(markDecidedAt)}
 	s.Unnoted, s.Issuer = max(s.Forgotten, b.partlyNotedUntil(owner)), owner == b.issuer
 	if b.partlyNoted.Len() > 0 {
 		s.Upgraded = row(b.partlyNoted.Read(0)).u64(0)
@@ -37,8 +37,8 @@ func (b *book) standing(owner, batch string, file Digest) BatchStanding {
 }
 
 func (b *book) answerBookedLines(owner, batch string, skip uint32) []byte {
-	x := b.batchesByName[batchKey{owner, batch}]
-	r := b.batchRow(x)
+	x := b.batches.byName[batchKey{owner, batch}]
+	r := b.batches.row(x)
 	if skip < r.u32(batchUnlistedAt) || skip >= r.u32(batchBookedAt) {
 		return nil
 	}
@@ -88,7 +88,7 @@ func overlapLines(r *wire.Reader) iter.Seq[Command] {
 }
 
 func (b *book) answerOverlap(s *references.Search, owner, batch string, r *wire.Reader) []byte {
-	n, x, hasher := b.namesByText[owner], b.batchesByName[batchKey{owner, batch}], b.hasher
+	n, x, hasher := b.namesByText[owner], b.batches.byName[batchKey{owner, batch}], b.hasher
 	var w wire.Writer
 	for line := range overlapLines(r) {
 		var entry uint64
@@ -103,7 +103,7 @@ func (b *book) answerOverlap(s *references.Search, owner, batch string, r *wire.
 func (b *book) answerOpenBatches(owner string, after uint64) []byte {
 	var batches []*batch
 	if n := b.namesByText[owner]; n != nil && after < math.MaxUint64 {
-		b.openBatches.Ascend(listedBatch{owner: n.at, began: after + 1}, func(open listedBatch) bool {
+		b.batches.open.Ascend(listedBatch{owner: n.at, began: after + 1}, func(open listedBatch) bool {
 			if open.owner != n.at {
 				return false
 			}
@@ -126,9 +126,9 @@ func (b *book) answerEditedBatches(owner string, after uint64) []byte {
 	var edited []*batch
 	if n := b.namesByText[owner]; n != nil && b.partlyNoted.Len() > 0 {
 		upgraded := row(b.partlyNoted.Read(0)).u64(0)
-		first := sort.Search(len(n.batches), func(i int) bool { return b.batchRow(n.batches[i]).u64(batchBeganAt) > after })
+		first := sort.Search(len(n.batches), func(i int) bool { return b.batches.row(n.batches[i]).u64(batchBeganAt) > after })
 		for _, x := range n.batches[first:] {
-			if r := b.batchRow(x); r.u64(batchBeganAt) > upgraded || len(edited) == MaxOpenBatches {
+			if r := b.batches.row(x); r.u64(batchBeganAt) > upgraded || len(edited) == MaxOpenBatches {
 				break
 			} else if r.u32(batchBookedAt) > r.u32(batchDoneAt)-r.u32(batchRefusedAt) {
 				edited = append(edited, x)
@@ -142,7 +142,7 @@ func (b *book) answerBatches(batches []*batch) []byte {
 	var w wire.Writer
 	w.U32(uint32(len(batches)))
 	for _, x := range batches {
-		r := b.batchRow(x)
+		r := b.batches.row(x)
 		w.Text(r.text(batchNameAt, MaxReference))
 		w.U64(r.u64(batchBeganAt))
 		w.U32(r.u32(batchBookedAt))

@@ -9,21 +9,21 @@ const (
 
 var noMarks = make(row, markWidth)
 
-func (b *book) marksOf(x *batch) row {
-	if x == nil || x.lines.batch >= b.batchMarks.Len() {
+func (t *batchTable) marksOf(x *batch) row {
+	if x == nil || x.lines.batch >= t.marks.Len() {
 		return noMarks
 	}
-	return b.batchMarks.Read(x.lines.batch)
+	return t.marks.Read(x.lines.batch)
 }
 
 func (b *book) setMark(x *batch, at int, index uint64) {
 	if b.version < 5 {
 		return
 	}
-	for b.batchMarks.Len() <= x.lines.batch {
-		b.batchMarks.Append()
+	for b.batches.marks.Len() <= x.lines.batch {
+		b.batches.marks.Append()
 	}
-	row(b.batchMarks.Write(x.lines.batch)).setU64(at, index)
+	row(b.batches.marks.Write(x.lines.batch)).setU64(at, index)
 }
 
 // inForce gives a run's indexes as they count. None covers what is still to come, and none outlives its file.
@@ -33,8 +33,8 @@ func (b *book) inForce(x *batch, c BeginRun) BeginRun {
 		c.Asked = now
 	}
 	c.Waived, c.Compared, c.Asked = min(c.Waived, now), min(c.Compared, now), min(c.Asked, now)
-	if r := b.batchRow(x); b.version < 5 || c.File == Digest(r[batchFileAt:]) {
-		c.Waived, c.Compared = max(c.Waived, r.u64(batchWaivedAt)), max(c.Compared, b.marksOf(x).u64(markComparedAt))
+	if r := b.batches.row(x); b.version < 5 || c.File == Digest(r[batchFileAt:]) {
+		c.Waived, c.Compared = max(c.Waived, r.u64(batchWaivedAt)), max(c.Compared, b.batches.marksOf(x).u64(markComparedAt))
 	}
 	return c
 }
@@ -42,14 +42,9 @@ func (b *book) inForce(x *batch, c BeginRun) BeginRun {
 // overruled says that a batch was stopped, or given another file, after a run was asked for. From version 6 on a stop is final.
 func (b *book) overruled(x *batch, c BeginRun) bool {
 	if b.version >= 6 {
-		return x != nil && b.batchRow(x).u64(batchRunAt) == 0
+		return x != nil && b.batches.row(x).u64(batchRunAt) == 0
 	}
-	return !b.runsFile(x, c.File) && c.Asked <= b.marksOf(x).u64(markDecidedAt)
-}
-
-func (b *book) runsFile(x *batch, file Digest) bool {
-	r := b.batchRow(x)
-	return r.u64(batchRunAt) != 0 && file == Digest(r[batchFileAt:])
+	return !b.batches.runsFile(x, c.File) && c.Asked <= b.batches.marksOf(x).u64(markDecidedAt)
 }
 
 // haltRun ends a run of another file, so that the chain stands still for a later sender. The batch stays open.
@@ -57,7 +52,7 @@ func (b *book) haltRun(x *batch, c BeginRun) Result {
 	switch {
 	case x == nil:
 		return Result{Code: NoBatch}
-	case !b.runsFile(x, c.File):
+	case !b.batches.runsFile(x, c.File):
 		b.endRun(x, c.Asked-1)
 	}
 	return Result{}
@@ -66,7 +61,7 @@ func (b *book) haltRun(x *batch, c BeginRun) Result {
 // endRun also overrules every run that was asked for up to an index.
 func (b *book) endRun(x *batch, decided uint64) {
 	b.keepRun(x)
-	b.changeBatch(x, func(r row) { r.setU64(batchRunAt, 0) })
+	b.batches.change(x, func(r row) { r.setU64(batchRunAt, 0) })
 	b.setMark(x, markDecidedAt, decided)
 }
 
@@ -79,7 +74,7 @@ func (b *book) gap(n *name, x *batch, waived, compared uint64) uint64 {
 	unnoted := b.forgotten(n)
 	if b.version >= 5 {
 		unnoted = max(unnoted, b.notesBegan())
-	} else if x == nil || unnoted <= b.batchRow(x).u64(batchBeganAt) {
+	} else if x == nil || unnoted <= b.batches.row(x).u64(batchBeganAt) {
 		return 0
 	}
 	if unnoted < max(waived, compared) {

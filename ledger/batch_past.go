@@ -23,53 +23,53 @@ type formerFile struct {
 
 // leavesFile says that a batch needs a row for its present file before it takes another. The batch is nil if it is new.
 func (b *book) leavesFile(x *batch, next Digest) bool {
-	r := b.batchRow(x)
+	r := b.batches.row(x)
 	file := Digest(r[batchFileAt:])
-	return b.version >= 5 && r.u32(batchBookedAt) > 0 && file != next && !b.formerFiles[formerFile{x, file}]
+	return b.version >= 5 && r.u32(batchBookedAt) > 0 && file != next && !b.batches.formerFiles[formerFile{x, file}]
 }
 
 // keepRun comes before a run ends. An owner keeps as many as it may have batches. The lines of any more only need a wider waiver.
 func (b *book) keepRun(x *batch) {
-	r := b.batchRow(x)
+	r := b.batches.row(x)
 	if run := r.u64(batchRunAt); b.version >= 5 && run != 0 && r.u32(batchDoneAt) > r.u32(batchRefusedAt) && x.owner.pastRuns < b.bounds[boundFiles] {
-		b.keepPast(x, Digest{}, run)
+		b.batches.keepPast(x, Digest{}, run)
 	}
 }
 
-func (b *book) keepPast(x *batch, file Digest, run uint64) {
-	_, bytes := b.batchPast.Append()
+func (t *batchTable) keepPast(x *batch, file Digest, run uint64) {
+	_, bytes := t.past.Append()
 	r := row(bytes)
 	copy(r[pastFileAt:], file[:])
 	r.setU64(pastRunAt, run)
 	r.setSlot(pastBatchAt, x.lines.batch)
-	b.indexPast(x, r)
+	t.indexPast(x, r)
 }
 
-func (b *book) indexPast(x *batch, r row) {
+func (t *batchTable) indexPast(x *batch, r row) {
 	if run := r.u64(pastRunAt); run != 0 {
 		x.pastRuns, x.owner.pastRuns = append(x.pastRuns, run), x.owner.pastRuns+1
 		return
 	}
 	file := Digest(r[pastFileAt:])
-	b.formerFiles[formerFile{x, file}] = true
+	t.formerFiles[formerFile{x, file}] = true
 	x.owner.pastFiles++
-	b.batchesByFile.Set(listedBatch{x.owner.at, file, b.batchRow(x).u64(batchBeganAt), x})
+	t.byFile.Set(listedBatch{x.owner.at, file, t.row(x).u64(batchBeganAt), x})
 }
 
-func (b *book) indexPasts() error {
-	for at := range b.batchPast.Len() {
-		r := row(b.batchPast.Read(at))
-		if int(r.slot(pastBatchAt)) >= len(b.batchesBySlot) {
+func (t *batchTable) indexPasts() error {
+	for at := range t.past.Len() {
+		r := row(t.past.Read(at))
+		if int(r.slot(pastBatchAt)) >= len(t.bySlot) {
 			return errors.New("an earlier run or file in the ledger's snapshot belongs to no batch")
 		}
-		b.indexPast(b.batchesBySlot[r.slot(pastBatchAt)], r)
+		t.indexPast(t.bySlot[r.slot(pastBatchAt)], r)
 	}
 	return nil
 }
 
-func (b *book) answerPastRuns(owner, batch string) []byte {
+func (t *batchTable) answerPastRuns(owner, batch string) []byte {
 	var w wire.Writer
-	if x := b.batchesByName[batchKey{owner, batch}]; x != nil {
+	if x := t.byName[batchKey{owner, batch}]; x != nil {
 		for _, run := range x.pastRuns[max(0, len(x.pastRuns)-MaxBookedLines):] {
 			w.U64(run)
 		}

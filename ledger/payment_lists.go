@@ -117,7 +117,7 @@ func (b *book) addPayment(n *name, l *list) (slot, row) {
 	switch { // only now, since a rank reads the block's first entry
 	case !added:
 	case l.batch != noSlot:
-		b.countOpen(n, 1)
+		b.batches.countOpen(n, 1)
 	case len(l.blocks) == 1:
 		b.join(n, poolByHand, l)
 	default:
@@ -131,7 +131,7 @@ func (b *book) addPaymentBlock(n *name, l *list) {
 	var lines uint32
 	in := poolByHand
 	if l.batch != noSlot {
-		in, lines = poolClosed, row(b.batches.Read(l.batch)).u32(batchUnlistedAt)
+		in, lines = poolClosed, row(b.batches.rows.Read(l.batch)).u32(batchUnlistedAt)
 	}
 	// Two, so that a pool which a closed batch or a lowered bound has left too large shrinks with no long entry.
 	for range 2 {
@@ -167,7 +167,7 @@ func (b *book) forgetPayments(n *name, in int) {
 	forgotten := max(b.forgotten(n), row(b.payments.Read(first+count-1)).paymentEntry())
 	b.writePayer(n).setU64(payerForgottenAt, forgotten)
 	if l.batch != noSlot {
-		row(b.batches.Write(l.batch)).setU32(batchUnlistedAt, block.u32(paymentBlockLinesAt))
+		row(b.batches.rows.Write(l.batch)).setU32(batchUnlistedAt, block.u32(paymentBlockLinesAt))
 		b.lineSlots.prefetch(first, count)
 		for at := first; at < first+count; at++ {
 			b.lineSlots.remove(at)
@@ -216,8 +216,8 @@ func (b *book) indexPayments() error {
 		switch owner, batch := r.slot(paymentBlockOwnerAt), r.slot(paymentBlockBatchAt); {
 		case (at+1)*blockRows > b.payments.Len():
 			return errors.New("a block of payments in the ledger's snapshot has no rows")
-		case int(batch) < len(b.batchesBySlot):
-			l := &b.batchesBySlot[batch].lines
+		case int(batch) < len(b.batches.bySlot):
+			l := &b.batches.bySlot[batch].lines
 			l.blocks = append(l.blocks, at)
 			b.lineSlots.prefetch(at*blockRows, blockRows)
 			for line := at * blockRows; line < (at+1)*blockRows; line++ {
@@ -246,11 +246,11 @@ func (b *book) indexPayments() error {
 		}
 		b.join(n, poolByHand, &n.byHand)
 	}
-	closed := func(x *batch) uint64 { return b.batchRow(x).u64(batchClosedAt) }
-	for _, x := range slices.SortedFunc(slices.Values(b.batchesBySlot), func(x, y *batch) int { return cmp.Compare(closed(x), closed(y)) }) {
+	closed := func(x *batch) uint64 { return b.batches.row(x).u64(batchClosedAt) }
+	for _, x := range slices.SortedFunc(slices.Values(b.batches.bySlot), func(x, y *batch) int { return cmp.Compare(closed(x), closed(y)) }) {
 		sortBlocks(&x.lines)
 		if closed(x) == 0 {
-			b.countOpen(x.owner, len(x.lines.blocks))
+			b.batches.countOpen(x.owner, len(x.lines.blocks))
 		} else {
 			b.join(x.owner, poolClosed, &x.lines)
 		}
