@@ -188,6 +188,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [status-page](status-page.md) | Who serves it | |
 | [defaults-reviewed](defaults-reviewed.md) | Defaults that a review found unsafe | |
 | [surroundings](surroundings.md) | Balancers, supervisors and accidents of hosts | **In part left out** of [the merge](the-merge.md). |
+| [homes-for-pages-and-code](homes-for-pages-and-code.md) | Why the manual shrank by sorting and not by rewriting, and what left the largest types | |
 | [fewer-modes](fewer-modes.md) | One way to start, two cluster versions, and the flags of `tally resume`, with [a patch that failed](fewer-modes-always-rest.patch) | |
 | [stages](stages.md) | Timing a command by stage | |
 
