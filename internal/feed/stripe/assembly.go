@@ -43,9 +43,10 @@ func (a *Assembly) Join() *Block {
 		return b
 	}
 	shards := make([][]byte, b.Total)
+	b.remaker = new(remaker)
 	for i, c := range a.chunks {
 		if c != nil {
-			shards[i] = c.Bytes
+			shards[i], b.remaker.paths[i], b.remaker.heard = c.Bytes, c.Path, b.remaker.heard|1<<i
 		} else if !b.Parity(i) {
 			shards[i] = b.dataChunk(i)[:0] // The library rebuilds into the room behind an empty slice.
 		}

@@ -16,6 +16,8 @@ type Block struct {
 	Seal
 	data [][]byte // the pieces of the payload, padded to whole chunks
 
+	remaker *remaker // if it was rebuilt from several chunks
+
 	coding sync.Once
 	hashed Set
 	chunks [][]byte
@@ -55,18 +57,28 @@ func (b *Block) slice(from, length int) (joined []byte) {
 	return joined
 }
 
-// Chunk makes one chunk. It gives nil if the sealer's chunks were not those of one payload,
+// Chunk makes one chunk, which must not be changed. It gives nil if the payload does not lead to the chunk that was sealed,
 // since whoever passed such a chunk on would be taken for the liar.
 func (b *Block) Chunk(index int) *Chunk {
+	if b.remaker != nil {
+		if c := b.remake(index); c != nil {
+			return c
+		}
+	}
 	b.coding.Do(b.code)
 	if b.tree[1] != b.Root {
 		return nil
 	}
-	c := &Chunk{Seal: b.Seal, Index: index, Bytes: b.chunks[index], Path: make([]byte, 0, b.height()*len(Digest{}))}
+	return &Chunk{Seal: b.Seal, Index: index, Bytes: b.chunks[index], Path: b.pathOf(index, func(at int) Digest { return b.tree[at] })}
+}
+
+func (b *Block) pathOf(index int, node func(at int) Digest) []byte {
+	path := make([]byte, 0, b.height()*len(Digest{}))
 	for at := len(b.tree)/2 + index; at > 1; at /= 2 {
-		c.Path = append(c.Path, b.tree[at^1][:]...)
+		beside := node(at ^ 1)
+		path = append(path, beside[:]...)
 	}
-	return c
+	return path
 }
 
 func (b *Block) dataChunk(i int) []byte {

@@ -78,7 +78,21 @@ func TestAnyDataChunksRebuildTheBlockAndEveryOtherChunk(t *testing.T) {
 			for i := range code.Chunks().Each {
 				received(t, rebuilt.Chunk(i))
 			}
+			if code.Data > 1 && rebuilt.chunks != nil {
+				t.Fatalf("%v: the whole block was coded again", code)
+			}
 		}
+	}
+}
+
+func TestAFalsePathBesideTrueBytesCostsNoChunk(t *testing.T) {
+	b := sealed(logtest.New("stripe"), Code{4, 6, 0}, []byte("forty bytes of entries, more or less...."))
+	chunks := []*Chunk{b.Chunk(0), b.Chunk(2), b.Chunk(3), b.Chunk(5)}
+	for _, c := range chunks {
+		clear(c.Path)
+	}
+	for i := range b.Chunks().Each {
+		received(t, join(chunks...).Chunk(i))
 	}
 }
 
