@@ -74,7 +74,7 @@ func (w attesting) write(value uint64, to ...*node) {
 
 func (w attesting) tell(from, to *node) {
 	w.t.Helper()
-	statement, by, ok := from.Endorse(true)
+	statement, by, ok := from.Endorse(from.View().Size, true)
 	if !ok {
 		w.t.Fatalf("%s endorses nothing", from.cfg.Name)
 	}
@@ -110,6 +110,19 @@ func (w attesting) wantRow(n *node, value uint64, when string) {
 	if w.t.Helper(); w.read(w.t.Context(), n, 0) != value {
 		w.t.Errorf("%s, %s proves %d, want %d", when, n.cfg.Name, w.read(w.t.Context(), n, 0), value)
 	}
+}
+
+func TestAVoterSignsTheRowsOfAnySizeThatItHasReached(t *testing.T) {
+	w := newAttesting(t, [4]uint64{})
+	w.write(1, w.a, w.b)
+	size := w.size()
+	w.write(2, w.a, w.b)
+	if _, _, ok := w.b.Endorse(w.size()+1, true); ok {
+		t.Error("it signs past its log")
+	}
+	statement, by, _ := w.b.Endorse(size, true)
+	w.a.HearVoter(statement, by, true)
+	w.wantRow(w.a, 1, "with a statement from before the last write")
 }
 
 func TestARowIsProvedBetweenStateHashesOnceTwoVotersAgree(t *testing.T) {
@@ -184,7 +197,7 @@ func TestRowsThatDifferAreNeitherAttestedNorServed(t *testing.T) {
 func TestALearnerWhoseResultsAreNotTheAttestedOnesStops(t *testing.T) {
 	w := newAttesting(t, [4]uint64{})
 	w.write(1, w.nodes...)
-	statement, _, _ := w.a.Endorse(true)
+	statement, _, _ := w.a.Endorse(w.a.View().Size, true)
 	statement.Results[0]++
 	if w.b.HearVoter(statement, w.log.Endorse(statement, 0, uint8(len(statement.Spans))), true); w.b.readErr() != nil {
 		t.Errorf("one voter's word stopped another: %v", w.b.readErr())
@@ -204,7 +217,7 @@ func TestAVoterVouchesOnlyForTheSpansThatItKnows(t *testing.T) {
 	w.a.restart() // Its spans come back with the replay.
 	w.a.awaitReady()
 	w.signWithSeats()
-	statement, _, _ := w.b.Endorse(true)
+	statement, _, _ := w.b.Endorse(w.b.View().Size, true)
 	statement.Spans = append(statement.Spans, verify.Span{}) // as if it had started from an earlier snapshot
 	w.a.HearVoter(statement, w.log.Endorse(statement, 1, 2), true)
 	if a := w.publish(w.a); len(a.Agreed()) != 1 {
@@ -219,7 +232,7 @@ func TestAVoterWithoutItsListedKeyHashesNoRowsForAStatement(t *testing.T) {
 	w.a.SignWith(func(verify.PublicKey, verify.Statement, verify.ClusterID) (_ [ed25519.SignatureSize]byte, held bool) {
 		return [ed25519.SignatureSize]byte{}, false
 	})
-	if statement, _, ok := w.a.Endorse(true); ok || len(statement.Spans) > 0 {
+	if statement, _, ok := w.a.Endorse(w.a.View().Size, true); ok || len(statement.Spans) > 0 {
 		t.Errorf("it has hashed %d spans, and signs is %v", len(statement.Spans), ok)
 	}
 }

@@ -137,9 +137,9 @@ func BenchmarkFollow(b *testing.B) {
 						began := time.Now()
 						stage("applying", func() { logtest.Must(k.replica.Accept(block, nil)) })
 						spent["accepting-wall"] += time.Since(began)
-						stage("results", func() { k.replica.Endorse(false) })
+						stage("results", func() { k.replica.Endorse(block.Certificate.Size, false) })
 						if i%(len(blocks)/31) == 0 {
-							stage("rows", func() { k.replica.Endorse(true) })
+							stage("rows", func() { k.replica.Endorse(block.Certificate.Size, true) })
 						}
 					}
 					k.awaitHashes(second + 2)

@@ -14,13 +14,13 @@ type Signer func(key verify.PublicKey, s verify.Statement, cluster verify.Cluste
 // SignWith lets a voter's replica endorse statements.
 func (r *Replica) SignWith(sign Signer) { r.signer.Store(&sign) }
 
-// Endorse signs what this voter has made of its log, with the newest rows or without. It fails if the voter may vouch for nothing now.
-func (r *Replica) Endorse(rows bool) (_ verify.Statement, _ verify.Endorsement, ok bool) {
+// Endorse signs what this voter has made of its log up to a size, with the rows there or without. It fails if the voter may vouch for nothing now.
+func (r *Replica) Endorse(size uint64, rows bool) (_ verify.Statement, _ verify.Endorsement, ok bool) {
 	s, v := r.state.Load(), r.View()
-	if s == nil || !r.Attests() {
+	if s == nil || size > v.Size || !r.Attests() {
 		return verify.Statement{}, verify.Endorsement{}, false
 	}
-	own, err := r.statementAt(v.Size)
+	own, err := r.statementAt(size)
 	if err != nil {
 		return own, verify.Endorsement{}, false
 	}
@@ -31,7 +31,7 @@ func (r *Replica) Endorse(rows bool) (_ verify.Statement, _ verify.Endorsement, 
 		if by, signs := s.sign(own, 0); seated && !signs {
 			return own, by, false
 		}
-		own.Spans = s.changes.At(v.Size, 0).Spans()
+		own.Spans = s.changes.At(size, 0).Spans()
 	}
 	by, ok := s.sign(own, len(own.Spans))
 	return own, by, ok

@@ -29,8 +29,8 @@ type Attester interface {
 
 	// The rest is for a voter.
 
-	// Endorse signs the results at the log's end, and perhaps its rows.
-	Endorse(rows bool) (verify.Statement, verify.Endorsement, bool)
+	// Endorse signs the results at a size that the log has reached, and perhaps the rows.
+	Endorse(size uint64, rows bool) (verify.Statement, verify.Endorsement, bool)
 	// AwaitsResults reports whether a client has lately had to wait for an attestation of results. It must not block.
 	AwaitsResults() bool
 	// HearVoter takes what Endorse gave to the voter that holds the endorsement's seat.
@@ -44,6 +44,7 @@ type Attester interface {
 func (s *sealer) endorse(rows bool, every time.Duration) {
 	var told verify.Statement
 	var opened uint64
+	var began time.Duration
 	retry := time.NewTimer(0)
 	for s.ctx.Err() == nil {
 		head, links := s.cfg.Log.Head(), s.opened.Load()
@@ -51,13 +52,24 @@ func (s *sealer) endorse(rows bool, every time.Duration) {
 		if !rows && !s.resultsWanted() {
 			head.Next, asked = nil, s.askedForResults
 		} else if head.Size != told.Size || links != opened {
-			began := s.now()
-			if statement, by, ok := s.cfg.Log.Endorse(rows); ok {
+			size, onBeat := head.Size, false
+			if rows && links == opened {
+				size, onBeat = s.awaitBeat(told.Size, began+2*every)
+			}
+			began = s.now()
+			if statement, by, ok := s.cfg.Log.Endorse(size, rows); ok {
 				told, opened = statement, links
 				s.tellEndorsed(endorsed{rows, statement, by})
 			}
 			took := s.now() - began
-			wait.Sleep(s.ctx, min(max(every, rowsShare*took), 2*every)-took)
+			rest := min(max(every, rowsShare*took), 2*every)
+			if onBeat { // So the next is not missed, and one that was late does not make all later ones so.
+				rest -= every / 2
+			}
+			wait.Sleep(s.ctx, rest-took)
+			if onBeat { // The log may have grown past the beat, and then stood still.
+				continue
+			}
 		}
 		retry.Reset(restTime)
 		select {

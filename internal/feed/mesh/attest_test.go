@@ -34,10 +34,10 @@ func (a *attester) HearVoter(_ verify.Statement, _ verify.Endorsement, rows bool
 	}
 }
 
-func (n *testNode) Endorse(bool) (verify.Statement, verify.Endorsement, bool) {
+func (n *testNode) Endorse(size uint64, _ bool) (verify.Statement, verify.Endorsement, bool) {
 	head := n.Head()
 	seat, _ := head.Trust.History().Membership().SeatOf(n.cfg.Name)
-	return verify.Statement{Size: head.Size}, verify.Endorsement{Seat: uint8(seat)}, n.endorses.Load()
+	return verify.Statement{Size: size}, verify.Endorsement{Seat: uint8(seat)}, n.endorses.Load()
 }
 
 func (a *attester) Attestation() (verify.Attestation, bool) {
