@@ -9,6 +9,8 @@ type Hasher interface {
 	Room() []byte
 	// Add sets a sum, at any time up to the end of the next Flush. Until then the message must not change.
 	Add(sum *[sha256.Size]byte, message []byte)
+	// AddNode is Add for the NodeHash of two subtrees, which it reads at once.
+	AddNode(sum, left, right *[sha256.Size]byte)
 	Flush()
 }
 
@@ -19,12 +21,16 @@ func (h *oneByOne) Room() []byte { return h[:0] }
 
 func (*oneByOne) Add(sum *[sha256.Size]byte, message []byte) { *sum = sha256.Sum256(message) }
 
+func (*oneByOne) AddNode(sum, left, right *[sha256.Size]byte) { *sum = NodeHash(*left, *right) }
+
 func (*oneByOne) Flush() {}
 
 func add(h Hasher, sum *Hash, message []byte) { h.Add((*[sha256.Size]byte)(sum), message) }
 
 // AddNode has h set a sum to the NodeHash of two subtrees, which it reads at once.
-func AddNode(h Hasher, sum, left, right *Hash) { add(h, sum, appendNode(h.Room(), left, right)) }
+func AddNode(h Hasher, sum, left, right *Hash) {
+	h.AddNode((*[sha256.Size]byte)(sum), (*[sha256.Size]byte)(left), (*[sha256.Size]byte)(right))
+}
 
 // AddParent has h set a sum to a Parent, whose children it reads at once.
 func AddParent(h Hasher, sum *Hash, level []Hash, i int) {

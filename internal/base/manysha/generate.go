@@ -15,6 +15,8 @@ const (
 	lanes  = 16
 	vector = 64 // bytes, as in a block
 
+	nodePrefix = 1
+
 	// Truth tables for VPTERNLOGD.
 	xor3     = U8(0x96)
 	choose   = U8(0xca)
@@ -28,8 +30,66 @@ func main() {
 	initial, constants := table("initial", rootsOfPrimes(2, 8)), table("constants", rootsOfPrimes(3, 64))
 	swap := table("swap", []uint32{0x00010203, 0x04050607, 0x08090a0b, 0x0c0d0e0f})
 
+	writeAdvance(initial, constants, swap)
+	writeHashNodes(initial, constants, swap)
+	Generate()
+}
+
+func pointer(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }
+
+func writeHashNodes(initial, constants, swap Mem) {
+	TEXT("hashNodes", NOSPLIT, "func(children *[16][2][32]byte, state *[8][16]uint32, results *[16]*[32]byte)")
+	children, state, results := pointer("children"), pointer("state"), pointer("results")
+	for i := range 8 {
+		word := ZMM()
+		VPBROADCASTD(initial.Offset(4*i), word)
+		VMOVDQU32(word, state.Offset(i*vector))
+	}
+	var blocks []VecVirtual
+	for lane := range lanes {
+		blocks = append(blocks, load(children.Offset(lane*vector)))
+	}
+	words := transpose(swapBytes(blocks, swap))
+
+	Comment("The prefix moves each word on by a byte. The last byte waits where the children were.")
+	VMOVDQU32(words[15], children)
+	for t := 15; t > 0; t-- {
+		VPSHRDD(U8(8), words[t-1], words[t], words[t])
+	}
+	VPSHRDD(U8(8), broadcast(nodePrefix), words[0], words[0])
+	compress(state, words, constants)
+
+	Comment("The second block is that byte and the padding.")
+	words[0] = broadcast(1 << 31)
+	VPSHRDD(U8(8), children, words[0], words[0])
+	for t := 1; t < 15; t++ {
+		words[t] = broadcast(0)
+	}
+	words[15] = broadcast(8 * (1 + vector))
+	for lane, sum := range sumsOf(compress(state, words, constants), swap) {
+		result := GP64()
+		MOVQ(results.Offset(8*lane), result)
+		VMOVDQU32(sum.AsY(), Mem{Base: result})
+	}
+	VZEROUPPER()
+	RET()
+}
+
+func broadcast(word uint32) VecVirtual {
+	scalar, v := GP32(), ZMM()
+	MOVL(U32(word), scalar)
+	VPBROADCASTD(scalar, v)
+	return v
+}
+
+// sumsOf gives each lane's sum in the lower half of a vector.
+func sumsOf(state []VecVirtual, swap Mem) []VecVirtual {
+	state = swapBytes(state, swap)
+	return transpose(append(state, state...))
+}
+
+func writeAdvance(initial, constants, swap Mem) {
 	TEXT("advance", NOSPLIT, "func(done, body, total *[16]uint32, bodies, tails *[16]*byte, state *[8][16]uint32, sums *[16][32]byte) uint32")
-	pointer := func(name string) Mem { return Mem{Base: Load(Param(name), GP64())} }
 	done, body, total := pointer("done"), pointer("body"), pointer("total")
 	bodies, tails, state, sums := pointer("bodies"), pointer("tails"), pointer("state"), pointer("sums")
 
@@ -71,8 +131,7 @@ func main() {
 	KORTESTW(still, still)
 	JZ(LabelRef("block"))
 
-	words = swapBytes(words, swap)
-	for lane, sum := range transpose(append(words, words...)) {
+	for lane, sum := range sumsOf(words, swap) {
 		VMOVDQU32(sum.AsY(), sums.Offset(32*lane))
 	}
 	finished := GP32()
@@ -80,7 +139,6 @@ func main() {
 	Store(finished, ReturnIndex(0))
 	VZEROUPPER()
 	RET()
-	Generate()
 }
 
 // compress is section 6.2.2 of FIPS 180-4, with one lane of each vector for each message. It stores and returns the new state.

@@ -31,6 +31,8 @@ const (
 // A lane's message is its body, which is whole blocks that are read in place, and then its tail, which has the rest and the padding.
 // Between calls some lane is idle.
 type Hasher struct {
+	nodes nodes
+
 	done, body, total [lanes]uint32 // bytes; a lane is idle if it has done its total
 	state             [8][lanes]uint32
 	sums              [lanes][sha256.Size]byte
@@ -56,6 +58,7 @@ func Get() *Hasher { return hashers.Get().(*Hasher) }
 // Done flushes the Hasher, and gives it back.
 func (h *Hasher) Done() {
 	h.Flush()
+	clear(h.nodes.results[:]) // They would keep whole blocks of the log in memory.
 	hashers.Put(h)
 }
 
@@ -88,6 +91,7 @@ func (h *Hasher) Add(sum *[sha256.Size]byte, message []byte) {
 
 // Flush sets every sum that was added.
 func (h *Hasher) Flush() {
+	h.nodes.flush()
 	for h.worthLanes() {
 		h.advance()
 	}

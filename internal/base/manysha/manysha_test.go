@@ -50,6 +50,34 @@ func TestEveryLengthHashesAsInTheStandardLibrary(t *testing.T) {
 	compare(t, jobs)
 }
 
+func TestAnyNumberOfNodesHashAsInTheStandardLibrary(t *testing.T) {
+	t.Parallel()
+	for count := range 3 * lanes {
+		h, sums := Get(), make([][sha256.Size]byte, count)
+		for i := range sums {
+			h.AddNode(&sums[i], (*[sha256.Size]byte)(noise[count+i:]), (*[sha256.Size]byte)(noise[count+i+sha256.Size:]))
+		}
+		h.Done()
+		for i := range sums {
+			if sums[i] != sha256.Sum256(append([]byte{1}, noise[count+i:][:2*sha256.Size]...)) {
+				t.Fatalf("node %d of %d has the wrong sum", i, count)
+			}
+		}
+	}
+}
+
+func BenchmarkNodes(b *testing.B) {
+	sums := make([][sha256.Size]byte, 256)
+	for b.Loop() {
+		h := Get()
+		for i := range sums {
+			h.AddNode(&sums[i], (*[sha256.Size]byte)(noise[i:]), (*[sha256.Size]byte)(noise[2*i:]))
+		}
+		h.Done()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(sums)), "ns/op")
+}
+
 // Three bytes of the plan make a message: two for its length, and one for how it is added. The plan is also hashed itself.
 func FuzzAgainstTheStandardLibrary(f *testing.F) {
 	for count := range 3 * lanes {
