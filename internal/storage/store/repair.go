@@ -103,7 +103,7 @@ func (m *repairer) rebuildTile(v *view, n uint64, c *child, runsOf func(*reader,
 		for i, run := range runs {
 			for j := range run.Len() {
 				if place := index % tileWidth; index/tileWidth == n {
-					t.slots[place], t.nodes[EntryTree][tileWidth+place] = newSlot(run, b.runs[i].at, j), run.Leaf(j)
+					t.slots[place], t.nodes[EntryTree][tileWidth+place] = newSlot(&run, b.runs[i].at, j), run.Leaf(j)
 					b.completeSlot(at, int(index-b.first), &t.slots[place])
 				}
 				index++
