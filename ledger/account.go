@@ -21,13 +21,18 @@ func (b *book) find(number uint64) (account, bool) {
 	return b.account(at), true
 }
 
-func (b *book) account(at slot) account {
-	a := account{at: at, row: b.accounts.Read(at)}
-	a.terms = b.termsBySlot[a.row.slot(accountTermsAt)]
-	if own := a.row.slot(accountExtrasAt); own != noSlot {
+func (b *book) account(at slot) (a account) {
+	a.load(b, at)
+	return a
+}
+
+// load fills an empty account in place, since copying one makes a transfer wait for all its writes so far.
+func (a *account) load(b *book, at slot) {
+	r := row(b.accounts.Read(at))
+	a.at, a.row, a.terms = at, r, b.termsBySlot[r.slot(accountTermsAt)]
+	if own := r.slot(accountExtrasAt); own != noSlot {
 		a.extras = readExtras(b.extras.Read(own))
 	}
-	return a
 }
 
 // post adds to a balance, gives the account its line, and returns the index of its entry before this one.

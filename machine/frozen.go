@@ -123,13 +123,20 @@ func (f *frozen) ReadAt(b []byte, offset int64) (int, error) {
 	return n, nil
 }
 
+// Prefetch asks for the memory at some offsets that are about to be read.
+func (f *frozen) Prefetch(offsets []int64) {
+	for _, offset := range offsets {
+		cacheline.Fetch(&f.parts[offset/PartSize].data[offset%PartSize])
+	}
+}
+
 // Digests takes an eighth of the processors at most, so that it leaves a node's other work alone.
 func (f *frozen) Digests() []Digest {
 	digests, workers := make([]Digest, len(f.parts)), max(1, runtime.GOMAXPROCS(0)/8)
 	var hashing sync.WaitGroup
 	for worker := range workers {
 		hashing.Go(func() {
-			sums, room := manysha.Get(), new([pagesPerLock][PageSize]byte)
+			sums, room := manysha.Get(), new(hashingRoom)
 			defer sums.Done()
 			for i := worker; i < len(f.parts); i += workers {
 				if p := &f.parts[i]; !p.changed.empty() {
@@ -145,14 +152,20 @@ func (f *frozen) Digests() []Digest {
 	return digests
 }
 
+// hashingRoom is for one part at a time.
+type hashingRoom struct {
+	pages   [pagesPerLock][PageSize]byte
+	written [pagesInPart]int
+}
+
 // rehash brings the sums of a part's pages up to date, and returns them.
-func (f *frozen) rehash(i int, room *[pagesPerLock][PageSize]byte) []byte {
+func (f *frozen) rehash(i int, room *hashingRoom) []byte {
 	p, first := &f.parts[i], int64(i)*pagesInPart
 	pages := int(min(pagesInPart, (f.size+PageSize-1)/PageSize-first))
 	if p.pageSums == nil {
 		p.pageSums = make([]byte, pagesInPart*sha256.Size)
 	}
-	written := make([]int, 0, pagesInPart)
+	written := room.written[:0]
 	for cell := range p.changed.cells(0, pages*cellsInPage) {
 		if page := cell / cellsInPage; len(written) == 0 || written[len(written)-1] != page {
 			written = append(written, page)
@@ -168,11 +181,11 @@ func (f *frozen) rehash(i int, room *[pagesPerLock][PageSize]byte) []byte {
 		}
 		p.lock()
 		for n, page := range batch {
-			lengths[n] = copy(room[n][:], f.page(i, page))
+			lengths[n] = copy(room.pages[n][:], f.page(i, page))
 		}
 		p.unlock()
 		for n, page := range batch {
-			sums.Add((*[sha256.Size]byte)(p.pageSums[page*sha256.Size:]), room[n][:lengths[n]])
+			sums.Add((*[sha256.Size]byte)(p.pageSums[page*sha256.Size:]), room.pages[n][:lengths[n]])
 		}
 		sums.Flush()
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tally/internal/base/cacheline"
+	"tally/internal/replica/prefetch"
 	"tally/internal/state"
 	"tally/internal/storage/store"
 	"tally/verify"
@@ -16,6 +17,8 @@ const (
 	leastAfter = 96
 	// headBytes of an entry hold its submitter and a usual command.
 	headBytes = 96
+	// One entry's head is asked for at each step, well before the machine is shown it. Asked for together, they would fill the processor's queue and hold it up.
+	headsAhead = prefetch.Shown + 16
 )
 
 var spareOutcomes = sync.Pool{New: func() any { return new(state.Outcomes) }}
@@ -31,11 +34,14 @@ func (s *instance) applyBlock(b verify.Block, early store.Early) (_ [][]byte, er
 	var e verify.Entry
 	for n := range b.Runs {
 		run := &b.Runs[n]
-		command := func(i int) (verify.Kind, []byte) {
-			cacheline.FetchAll(run.Raw(i)[:min(len(run.Raw(i)), headBytes)])
-			return run.Kind(i), run.Command(i)
+		for i := range min(headsAhead, run.Len()) {
+			fetchHead(run, i)
 		}
+		command := func(i int) (verify.Kind, []byte) { return run.Kind(i), run.Command(i) }
 		for i := range s.lookahead.Over(s.applier.Machine(), run.Len(), command) {
+			if i+headsAhead < run.Len() {
+				fetchHead(run, i+headsAhead)
+			}
 			leaf := s.decoder.Decode(&e, run, i)
 			s.r.watch.busy.Store(index + 1)
 			if err := s.applier.Step(outcomes, index, &e, leaf); err != nil {
@@ -55,6 +61,11 @@ func (s *instance) applyBlock(b verify.Block, early store.Early) (_ [][]byte, er
 	}
 	s.changes.Share(end)
 	return outcomes.Take(), nil
+}
+
+func fetchHead(run *verify.Run, i int) {
+	raw := run.Raw(i)
+	cacheline.FetchAll(raw[:min(len(raw), headBytes)])
 }
 
 func (s *instance) moreOutcomes() *state.Outcomes {

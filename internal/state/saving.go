@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tally/internal/base/cacheline"
 	"tally/internal/base/cells"
 	"tally/machine"
 	"tally/verify"
@@ -82,7 +83,22 @@ func (c *Checkpoint) Array(name string) io.ReaderAt {
 	if t, found := c.table(name); found {
 		return t
 	}
+	if tables, ok := c.Snapshot.(*machine.TableSnapshot); ok {
+		return tables.Snapshot // It is a Prefetcher.
+	}
 	return c.Snapshot
+}
+
+// Prefetcher is an array in memory, which can be asked for the bytes at some offsets ahead of their reading.
+type Prefetcher interface{ Prefetch(offsets []int64) }
+
+// Prefetch implements Prefetcher.
+func (v tableVersion) Prefetch(offsets []int64) {
+	v.tree.mu.RLock()
+	defer v.tree.mu.RUnlock()
+	for _, offset := range offsets {
+		cacheline.Fetch(v.tree.levels[0].at(int(offset / cells.Size)))
+	}
 }
 
 // ReadAt reads the lowest level.

@@ -115,6 +115,9 @@ func writeSections(to io.Writer, m Manifest, source state.Arrays, changed change
 
 // appendRuns appends the section for the chunk that starts at an offset.
 func appendRuns(b []byte, array io.ReaderAt, start, size int64, changed *cells.Mask) ([]byte, error) {
+	if memory, is := array.(state.Prefetcher); is {
+		memory.Prefetch(firstRuns(start, size, changed))
+	}
 	last := 0
 	for first, end := range changed.Runs() {
 		offset := start + int64(first)*cells.Size
@@ -129,6 +132,19 @@ func appendRuns(b []byte, array io.ReaderAt, start, size int64, changed *cells.M
 		}
 	}
 	return b, nil
+}
+
+// firstRuns gives the offsets of a chunk's runs, as far as the processor's cache would keep them. Most are one row, and miss that cache.
+func firstRuns(start, size int64, changed *cells.Mask) (offsets []int64) {
+	const most = 2048
+	for first := range changed.Runs() {
+		offset := start + int64(first)*cells.Size
+		if offset >= size || len(offsets) == most {
+			break
+		}
+		offsets = append(offsets, offset)
+	}
+	return offsets
 }
 
 // applyRuns writes a section into its chunk. It passes over what lies past the chunk's end, which an earlier state may have had.
