@@ -23,3 +23,12 @@ We left both alone, since they are what gives a witness its time. Keeping the co
 
 **The stalls of 17 to 45 s with 1% loss** had no restart, and [were not reproduced](inventory-12.md). Voters 300 ms apart, with that loss, 800 commands/s and 24 busy loops on two cores, had a longest gap of 2.3 s. The widening hedges fit them, which is not shown.
 In the simulator, repeated pauses of all three voters gave gaps of about 15 times the mean pause, and slow syncs gave none of their own. With a price on each message, a voter near saturation could stay there after one pause, on lanes that were passed on needlessly.
+
+**Its open test.** `TestTheLogGoesOnWithinAMinuteOfAPowerCutOnSaturatedHosts` shows the restarted wait in the simulator. With each voter running for a tenth of the time, the longest gap in two minutes was:
+
+| pauses of up to | 0.3 s | 0.6 s | 1.2 s | 2.4 s |
+|---|---|---|---|---|
+| no restart | 2.5 s | 8.6 s | 5.7 s | 9.7 s |
+| after a power cut | 6.8 s | 13 s | 28 s | all of it |
+
+Allowing only one restart of the wait would end that case. We did not, since a voter cannot tell a peer's pause from a second partition, after which a witness needs its time again.

@@ -39,6 +39,26 @@ func TestTheLogGoesOnAfterAPowerCutThatCostsABusyLeaderItsDisk(t *testing.T) {
 	s.showUnlessItGoesOn()
 }
 
+// Each voter runs for a tenth of the time. Its longer pauses pass for partitions, and so begin the wait for witnesses again.
+func TestTheLogGoesOnWithinAMinuteOfAPowerCutOnSaturatedHosts(t *testing.T) {
+	const longestPause = 2400 * ms
+	s := newNotarised(t)
+	s.pace = 200 * ms
+	s.cutAllPower(nil)
+	s.pass(200 * ms)
+	for _, m := range s.machines {
+		var takeTurn func()
+		takeTurn = func() {
+			m.pausedUntil = s.now + s.upTo(longestPause)
+			s.after(m.pausedUntil-s.now+s.upTo(longestPause/9), takeTurn)
+		}
+		takeTurn()
+	}
+	if from := s.now; !s.runUntil(from+time.Minute, func() bool { return s.last > from }) {
+		knownbugs.Show(t, "nothing is saved:\n%s", s.describe())
+	}
+}
+
 // In each, a voter that has gone back asks for its next notary's key, and is refused. That key is then listed, while only one peer is assured.
 func TestTheLogGoesOnAfterAVoterLosesTheKeyOfItsNextNotary(t *testing.T) {
 	for _, seed := range []uint64{740008424, 740090377} {
