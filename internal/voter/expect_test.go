@@ -41,3 +41,27 @@ func TestExpectationsAreBoundedAndAFloodLeavesOthersTheirShare(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstExpectationsAfterALullAreMetByWhatWasJustSaved(t *testing.T) {
+	log := logtest.New("expect")
+	var e expectations
+	var met []uint64
+	save := func(at time.Duration, n int) { e.meet(log.Append(logtest.Entry(n)), at) }
+	expect := func(at time.Duration, n int, submitter string) {
+		e.add(logtest.Entry(n).Leaf(), expectation{submitter, func(o Outcome) { met = append(met, o.Index) }}, at)
+	}
+	const failure = 10 * time.Second
+	save(failure-2*recallTime, 0)
+	save(failure-recallTime/2, 1)
+	save(failure-recallTime/2, 2)
+	expect(failure, 0, "alice")
+	expect(failure, 1, "mallory")
+	expect(failure, 2, "alice")
+	save(failure+recallTime/4, 3)
+	expect(failure+recallTime/2, 3, "alice")
+	save(failure+2*recallTime, 4)
+	expect(failure+2*recallTime, 4, "alice")
+	if !slices.Equal(met, []uint64{2, 3}) || e.past.recalled != nil || e.past.entries != 1 {
+		t.Errorf("the entries at %v were reported, want 2 and 3; %d are still indexed, and %d kept", met, len(e.past.recalled), e.past.entries)
+	}
+}
