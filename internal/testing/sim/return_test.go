@@ -84,3 +84,17 @@ func TestALeadersHiccupBringsNoHedgeWhileTheThirdVoterIsSlow(t *testing.T) {
 		t.Errorf("there were %d hedges, and latencies of %v", s.report(c).Hedges-hedges, s.worst)
 	}
 }
+
+// The hedge's slots would need the same two voters, and four trips where a cut needs one.
+func TestAPauseOfOneOfTwoVotersBringsNoHedgeWhileTheThirdIsFarBehind(t *testing.T) {
+	t.Parallel()
+	s := newPacedBench(t, 4*ms, 12*ms, 22*ms, 28*ms)
+	s.miss(a, 2*time.Second)
+	for _, seat := range []int{c, b} {
+		hedges := s.report(b).Hedges + s.report(c).Hedges
+		s.machines[seat].pausedUntil = s.now + 200*ms
+		if s.measure(time.Second); s.report(b).Hedges+s.report(c).Hedges != hedges || s.worst[b] > 240*ms {
+			t.Errorf("a pause of seat %d brought %d hedges, and latencies of %v", seat, s.report(b).Hedges+s.report(c).Hedges-hedges, s.worst)
+		}
+	}
+}
