@@ -58,7 +58,7 @@ func (c *Core) Mending(now Clock, identity string) {
 }
 
 func (c *Core) crowded() bool {
-	return c.now.Mono < max(c.progress.crowdedUntil, c.progress.mendingUntil)
+	return c.now.Mono < max(c.progress.crowdedUntil, c.progress.mendingUntil) || c.transit.longest > 0
 }
 
 func (c *Core) queueing(seat int) policy.Queueing {

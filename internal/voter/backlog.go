@@ -13,6 +13,7 @@ import (
 type linkWatch struct {
 	receivers    atomic.Pointer[receivers]
 	crowdedUntil atomic.Int64
+	transit      atomic.Int64 // see frameTimer
 
 	mu              sync.Mutex
 	at              time.Duration

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -106,10 +107,26 @@ func (c *conn) Write(b []byte) (n int, err error) {
 		case passed(p.readerGone):
 			err = failure("write", c.remote, os.NewSyscallError("write", syscall.EPIPE))
 		case len(b) > 0:
-			n, p.pieces = len(b), append(p.pieces, piece{bytes.Clone(b), time.Now().Add(Delay)})
+			n = len(b)
+			p.put(bytes.Clone(b), time.Duration(c.network.perByte.Load()))
 		}
 	})
 	return n, err
+}
+
+// put sends bytes that take so long each.
+func (p *pipe) put(b []byte, perByte time.Duration) {
+	arrives, packet := time.Now().Add(Delay), len(b)
+	if last := len(p.pieces) - 1; last >= 0 && p.pieces[last].arrives.After(arrives) {
+		arrives = p.pieces[last].arrives
+	}
+	if perByte > 0 {
+		packet = 8 << 10
+	}
+	for data := range slices.Chunk(b, packet) {
+		arrives = arrives.Add(time.Duration(len(data)) * perByte)
+		p.pieces = append(p.pieces, piece{data, arrives})
+	}
 }
 
 func (c *conn) Close() error {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,12 +26,16 @@ type Network struct {
 	conns     map[*conn]*Host
 	ports     uint16 // how many have been given out
 	closed    bool
+	perByte   atomic.Int64 // a duration
 }
 
 // New returns a network on which nobody listens.
 func New() *Network {
 	return &Network{listeners: map[netip.AddrPort]*listener{}, conns: map[*conn]*Host{}}
 }
+
+// Narrow limits every connection to so many bytes a second, each way.
+func (n *Network) Narrow(rate int) { n.perByte.Store(int64(time.Second) / int64(rate)) }
 
 // Close closes every host.
 func (n *Network) Close() { n.shut(&n.closed, func(*Host) bool { return true }) }

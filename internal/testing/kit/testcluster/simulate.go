@@ -76,6 +76,9 @@ func (c *Cluster) Dial() transport.DialFunc {
 	return c.network.Host().DialContext
 }
 
+// Narrow is as in [memnet.Network.Narrow]. It needs Simulate.
+func (c *Cluster) Narrow(rate int) { c.network.Narrow(rate) }
+
 // Listen takes a free port on the cluster's network, for a mock.
 func (c *Cluster) Listen() net.Listener {
 	c.t.Helper()
