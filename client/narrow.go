@@ -90,7 +90,8 @@ func (r *router) startPathTest(bytes int, now time.Time) {
 			calls, size = append(calls, f.call), size+f.call.size()+commandOverhead
 		}
 	}
-	if size < bytes || r.bytes < pathTestBacklog*size || spare.inFlight+len(calls) > spare.credit {
+	if size < bytes || r.bytes < pathTestBacklog*size || spare.inFlight+len(calls) > spare.credit ||
+		!r.budget.spare(size+(len(calls)-1)*copyOverhead, r.backlog(), now) {
 		r.path.started = now.Add(slowPathAfter - pathTestEvery) // so as not to walk them on every tick
 		return
 	}

@@ -72,6 +72,7 @@ func (r *Reader) node(at target) *node {
 		made.backends.current.Store(&backend{name: conn.Peer.Name})
 		return met, nil
 	})
+	made.frames.OnAnswer = r.noteAnswer
 	unary := connect.NewClient(made.frames)
 	streams := connect.NewClient(connecthttp.NewTransport(&http.Client{Transport: streamsTo{made, r.streams}}, "https://"+at.address,
 		connecthttp.WithCompressors(), connecthttp.WithReadMaxBytes(maxResponse), protoframe.CheckingAnswers()))

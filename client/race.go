@@ -170,6 +170,8 @@ func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (non
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.racing.Add(1)
+	defer r.racing.Add(-1)
 	type outcome struct {
 		value T
 		err   error
@@ -199,13 +201,16 @@ func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (non
 		}
 		select {
 		case <-slow.C:
-			due = f.mayHedge()
+			due = f.mayHedge(r)
 			slow.Reset(readHedgeDelay)
 		case got := <-outcomes:
 			if err := r.usable(); err != nil {
 				return none, 0, err
 			}
 			if f.settles(r, got.runner, got.err) {
+				if got.hedge {
+					r.budget.won(r.readCosts())
+				}
 				return got.value, got.place, got.err
 			}
 			due = f.started < len(f.targets)
@@ -218,6 +223,7 @@ type runner struct {
 	node  *node
 	place int
 	again bool
+	hedge bool // the budget has paid for it
 }
 
 // field keeps the books of a race.
@@ -229,12 +235,14 @@ type field struct {
 	failures     []error
 	refused      error
 	voterPruned  bool
+	paid         bool // for the next attempt
 
 	began    time.Time
 	patience time.Duration
 }
 
 func (f *field) next(r *Reader, due bool) (next runner, ok bool) {
+	next.hedge, f.paid = f.paid, false
 	switch {
 	case !due:
 		return next, false
@@ -247,7 +255,7 @@ func (f *field) next(r *Reader, due bool) (next runner, ok bool) {
 		return next, true
 	case len(f.resting) > 0 && len(f.running) > 0:
 		next, f.resting = f.resting[0], f.resting[1:]
-		next.again = true
+		next.again, next.hedge = true, false
 		return next, true
 	}
 	return next, false
@@ -262,15 +270,33 @@ func (f *field) headStart() time.Duration {
 	return readHedgeDelay
 }
 
-func (f *field) mayHedge() bool {
-	if !slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() || f.onTrial && f.started == 1 }) {
+// mayHedge reports whether a race that is slow may ask another node now. One that has failed is asked again for nothing,
+// since no answer of its is on the way.
+func (f *field) mayHedge(r *Reader) bool {
+	if slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() || f.onTrial && f.started == 1 }) {
+		if time.Since(f.began) < f.patience {
+			return false
+		}
+		f.began, f.patience = time.Now(), 2*f.patience
+	}
+	if f.started == len(f.targets) {
 		return true
 	}
-	if time.Since(f.began) < f.patience {
-		return false
-	}
-	f.began, f.patience = time.Now(), 2*f.patience
-	return true
+	size, backlog := r.readCosts()
+	f.paid = r.budget.take(size, backlog, hedgeTrickle, time.Now())
+	return f.paid
+}
+
+// noteAnswer learns what a read costs, which is mostly its answer.
+func (r *Reader) noteAnswer(bytes int) {
+	r.budget.earn(bytes, time.Now())
+	r.answerSize.Add((int64(bytes) - r.answerSize.Load()) / 8)
+}
+
+// readCosts is the likely size of an answer, and the cost of all that are awaited.
+func (r *Reader) readCosts() (size, backlog int) {
+	size = int(max(r.answerSize.Load(), 0))
+	return size, int(r.racing.Load()) * (size + copyOverhead)
 }
 
 // settles notes an attempt's end, and reports whether that is the race's answer.

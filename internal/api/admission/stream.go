@@ -136,7 +136,8 @@ func (s *Stream) book(count, cost int, now time.Duration) {
 	}
 }
 
-// enqueue makes a command wait for its turn. A stream's first one always may, if there is memory for it.
+// enqueue makes a command wait for its turn. Those that any credit allows always may, if there is memory for them:
+// a large one that is refused has filled the link for nothing.
 func (s *Stream) enqueue(command held) error {
 	q, cost := s.queue, voter.Cost(command.entry)
 	switch {
@@ -144,7 +145,7 @@ func (s *Stream) enqueue(command held) error {
 		return voter.ErrUnavailable
 	case s.series.broken != nil:
 		return s.series.broken
-	case len(s.waiting) == 0:
+	case len(s.waiting) < minCreditCommands:
 	case q.window.Overloaded() && command.since-s.waiting[0].since > maxWait,
 		s.inHand > s.credit(command.since)+maxOverdraft:
 		return voter.ErrFull

@@ -32,6 +32,9 @@ var errSilent = errors.New("the connection went silent")
 
 // Transport is a [connect.Transport] for unary calls to one server. It is safe for concurrent use.
 type Transport struct {
+	// OnAnswer, if it is set before the first call, is told the size of each answer that a caller gets.
+	OnAnswer func(bytes int)
+
 	dial    func(context.Context) (net.Conn, error)
 	dialing singleflight.Group
 	link    atomic.Pointer[link]
@@ -140,6 +143,9 @@ func (c *clientCall) Receive(message any) error {
 		return connect.NewError(connect.CodeUnavailable, err.Error()).WithCause(err)
 	case r.code != 0:
 		return connect.NewError(r.code, string(r.body)).WithRemote()
+	}
+	if report := c.transport.OnAnswer; report != nil {
+		report(len(r.body))
 	}
 	if err := protoframe.CheckAnswer(r.body, message.(proto.Message)); err != nil {
 		return connect.NewError(connect.CodeUnavailable, err.Error())
