@@ -154,3 +154,34 @@ func TestAClientLeavesASilentLeaderOnItsSuccessorsWordAndReturnsIfThatWasWrong(t
 		})
 	}
 }
+
+func TestAQueueDoesNotPassForADistance(t *testing.T) {
+	w := newWorld(t)
+	w.leader = second
+	w.load(100, time.Second)
+	w.kill(far, time.Hour)
+	for _, v := range w.voters {
+		v.roundTrip += 10 * ms
+	}
+	w.load(100, 20*time.Second)
+	if w.wantHomes(near); w.voters[near].expected > 0 {
+		t.Errorf("its own voter was told to expect %d commands", w.voters[near].expected)
+	}
+}
+
+func TestNoDetourIsTakenWhileReceiptsWaitInAQueue(t *testing.T) {
+	w := newWorld(t)
+	w.leader = second
+	w.kill(near, time.Hour)
+	w.load(100, time.Second)
+	w.voters[second].commit, w.voters[far].commit = 200*ms, 200*ms
+	w.load(100, time.Second)
+	before := w.voters[far].expected
+	if w.load(100, time.Second); before == 0 || w.voters[far].expected > before {
+		t.Errorf("the follower was told to expect %d commands, and %d more behind a queue", before, w.voters[far].expected-before)
+	}
+	w.voters[second].commit, w.voters[far].commit = 14*ms, 24*ms
+	if w.load(100, swampedFor+2*time.Second); w.voters[far].expected == before {
+		t.Error("the detour was not taken again")
+	}
+}
