@@ -24,7 +24,7 @@ type rawStream struct {
 func dialRaw(t testing.TB, c *testcluster.Cluster) *rawStream {
 	t.Helper()
 	config := c.ClientConfig("admin")
-	dialer := transport.New(transport.Config{Credentials: config.Credentials, Cluster: config.Trust.History().Cluster().String()})
+	dialer := transport.New(transport.Config{Credentials: config.Credentials, Cluster: config.Trust.History().Cluster().String(), Dial: c.Dial()})
 	conn, err := dialer.Dial(c.Context(), c.Voters[0].Address, transport.Submit)
 	if err != nil {
 		t.Fatal(err)
