@@ -135,6 +135,41 @@ func TestOneVoterEndsNoID(t *testing.T) {
 	})
 }
 
+// A voter refuses like that when its caller has used up its share, or when it remembers as many ids as it can.
+func TestVotersThatRefuseWithoutCuttingTheirCreditGetFewCopies(t *testing.T) {
+	inEachLanguage(t, func(t *testing.T, d *driver) {
+		const payments = 50
+		b := startBank(t, testcluster.Options{})
+		voters, folder := b.lyingVoters()
+		alice := d.connect(folder)
+		d.must(alice.pay(rent("first")))
+		var refusals atomic.Int64
+		began := time.Now()
+		voters.tell(func(m proto.Message) error {
+			if m, ok := m.(*tallyv1.SubmitStreamResponse); ok && len(m.GetOutcomes()) > 0 && refusals.Load() < 4*payments {
+				for i, o := range m.GetOutcomes() {
+					m.Outcomes[i] = &tallyv1.Outcome{Sequence: o.GetSequence(), Expected: o.GetExpected(), Refusal: tallyv1.Refusal_REFUSAL_FULL}
+				}
+				m.JointProof, m.Confirmations = nil, nil
+				// Each payment may go three times, and then about 37 copies a second.
+				if count := refusals.Add(int64(len(m.GetOutcomes()))); float64(count) > 3*payments+10+40*time.Since(began).Seconds() {
+					t.Errorf("%d copies of %d payments came in %v", count, payments, time.Since(began))
+				}
+			}
+			return nil
+		})
+		var together sync.WaitGroup
+		for i := range payments {
+			together.Go(func() {
+				if a := alice.pay(rent(fmt.Sprint("copied ", i)).with(func(p *payment) { p.Amount = 1 })); a.Error != "" || a.Duplicate {
+					t.Errorf("payment %d gives %+v", i, a)
+				}
+			})
+		}
+		together.Wait()
+	})
+}
+
 // The voter that is away may hold the payment, and a successor would book it.
 func TestAnIDExpiresOnlyByAllThreeVoters(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {

@@ -25,6 +25,8 @@ export class Call {
   place: Set<Call> | undefined;
   since = 0;
   sent: boolean;
+  /** This call has sent it more than once. */
+  copied = false;
   /** The voters that do not take its id. */
   readonly #refusers: string[] = [];
   /** Its receipt, and one voter's word for its result. */

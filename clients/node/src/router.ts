@@ -1,5 +1,6 @@
 // Decides which voter gets each payment, and ends each exactly once. It does no I/O and checks no proof.
 // Payments go to the nearest voter that gives credit. They move to another when that one closes, refuses or sits on them.
+import { Budget } from './budget.js';
 import type { Call } from './call.js';
 import { describe } from './errors.js';
 import { type SavedEntry, conclude } from './receipt.js';
@@ -42,6 +43,7 @@ export class Router {
   readonly #unsent = new Set<Call>();
   readonly #toResend = new Set<Call>();
   readonly #unconfirmed = new Set<Call>();
+  readonly #budget = new Budget();
   #routes: Route[] = [];
   #home: Route | undefined;
   #pendingBytes = 0;
@@ -108,6 +110,10 @@ export class Router {
     let size = 0;
     for (const call of this.#waiting()) {
       if (route !== this.#home || !route.hasRoom(now) || size >= BATCH_BYTES) break;
+      if (call.place === this.#toResend) {
+        if (!this.#budget.take(call.size, this.#pending.size, this.#pendingBytes, now)) break;
+        call.copied = true;
+      }
       if (route.relying.size === 0) route.answered = now;
       call.sent = true;
       call.moveTo(route.relying, now);
@@ -138,7 +144,10 @@ export class Router {
         call.result = response.outcomes[i].result;
         call.moveTo(this.#unconfirmed, now);
         if (!this.savedAt.has(saved.index)) this.savedAt.set(saved.index, call);
-      } else if (call.place === route.relying) this.#refused(route, call, response.outcomes[i], now);
+        this.#budget.earn(call.size, now);
+        if (call.copied) this.#budget.won(call.size, this.#pending.size, this.#pendingBytes);
+      } else if (saved && call.saved) this.#budget.needless(call.size);
+      else if (call.place === route.relying) this.#refused(route, call, response.outcomes[i], now);
     });
     if (route.credit === 0 && route.relying.size) this.#leave(route, now);
     this.#choose(now);

@@ -29,13 +29,14 @@ def _given_id(id: str) -> bytes:
 class Call:
     """One payment on its way. It keeps its id at every voter, so it is logged at most once."""
 
-    __slots__ = ("future", "leaf", "message", "place", "refusers", "result", "saved", "sent", "size")
+    __slots__ = ("copied", "future", "leaf", "message", "place", "refusers", "result", "saved", "sent", "size")
 
     def __init__(self, command: bytes, memo: bytes, submitter: str, id: str | None) -> None:
         self.size = len(command) + len(memo)
         if self.size > MAX_PAYLOAD:
             raise ValueError("a payment with its memo may have at most 1 MiB")
         self.sent = id is not None  # An earlier call may have sent it.
+        self.copied = False  # This one has sent it more than once.
         raw = _new_id() if id is None else _given_id(id)
         self.leaf, h = leaf(raw, KIND_COMMAND, submitter, command, digest_of(memo)), raw.hex()
         id = f"{h[:8]}-{h[8:12]}-{h[12:16]}-{h[16:20]}-{h[20:]}"

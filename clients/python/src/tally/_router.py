@@ -6,6 +6,7 @@ Payments go to the nearest voter that gives credit. They move to another when th
 from collections.abc import Callable, Sequence
 from time import monotonic
 
+from ._budget import Budget
 from ._call import Call, Queue
 from ._dialer import Target
 from ._errors import TallyError
@@ -44,7 +45,7 @@ class Router:
         self._timeout = timeout
         self._routes: list[Route] = []
         self._pending, self._unsent, self._to_resend, self._unconfirmed = Queue(), Queue(), Queue(), Queue()
-        self._pending_bytes = 0
+        self._pending_bytes, self._budget = 0, Budget()
         self._usual_wait, self._patience = 0.0, _MIN_PATIENCE
         self._confirmed_at, self._confirmed_index = 0.0, 0
         self._home: Route | None = None
@@ -100,6 +101,10 @@ class Router:
             route.ping_due, route.pong_due, route.pinged = False, True, now
         while route is self._home and route.has_room(now) and (waiting := self._waiting()) and size < _BATCH_BYTES:
             call = next(iter(waiting))
+            if waiting is self._to_resend:
+                if not self._budget.take(call.size, len(self._pending), self._pending_bytes, now):
+                    break
+                call.copied = True
             if not route.relying:
                 route.answered = now
             call.sent = True
@@ -128,6 +133,11 @@ class Router:
                 call.saved, call.result = receipts[call], outcome.result
                 call.move_to(self._unconfirmed, now)
                 self.saved_at.setdefault(call.saved.position, call)
+                self._budget.earn(call.size, now)
+                if call.copied:
+                    self._budget.won(call.size, len(self._pending), self._pending_bytes)
+            elif call in receipts and call.saved:
+                self._budget.needless(call.size)
             elif call.place is route.relying:
                 self._refused(route, call, outcome, now)
         if receipts:

@@ -24,6 +24,7 @@ final class Call {
   Set<Call> place;
   long since;
   boolean sent;
+  boolean copied; // This call has sent it more than once.
   private Set<String> refusers = Set.of(); // The voters that do not take its id.
   volatile boolean ended;
   /** Its receipt, and one voter's word for its result. */

@@ -48,6 +48,7 @@ final class Router {
   private final Set<Call> unconfirmed = new LinkedHashSet<>();
   /** The calls that wait for a confirmation, by index. A second call of one id reads its result. */
   private final Map<Long, Call> savedAt = new HashMap<>();
+  private final Budget budget = new Budget();
   private long pendingBytes;
   private long usualWait;
   private long confirmedAt;
@@ -144,6 +145,12 @@ final class Router {
     }
     for (int size = 0; route == home && route.hasRoom(now) && hasWaiting() && size < BATCH_BYTES;) {
       Call call = first(toResend.isEmpty() ? unsent : toResend);
+      if (call.place == toResend) {
+        if (!budget.take(call.message.getSerializedSize(), pending.size(), pendingBytes, now)) {
+          break;
+        }
+        call.copied = true;
+      }
       if (route.relying.isEmpty()) {
         route.answered = now;
       }
@@ -195,6 +202,13 @@ final class Router {
         call.result = response.getOutcomes(i).getResult();
         call.moveTo(unconfirmed, now);
         savedAt.putIfAbsent(call.saved.inclusion().index(), call);
+        int size = call.message.getSerializedSize();
+        budget.earn(size, now);
+        if (call.copied) {
+          budget.won(size, pending.size(), pendingBytes);
+        }
+      } else if (receipts[i] != null && call.saved != null) {
+        budget.needless(call.message.getSerializedSize());
       } else if (call.place == route.relying) {
         refused(route, call, response.getOutcomes(i), now);
       }
