@@ -6,6 +6,7 @@ import (
 
 	"tally/internal/base/cacheline"
 	"tally/internal/base/hugepage"
+	"tally/internal/references"
 	"tally/machine"
 )
 
@@ -135,20 +136,28 @@ func (x *keyIndex) remove(at slot) {
 	s.used--
 }
 
-// prefetch asks for the homes of up to blockRows rows. Each loop needs what the one before has asked for.
+// prefetch asks for the homes of up to blockRows rows.
 func (x *keyIndex) prefetch(first, count slot) {
-	var shards [blockRows]*shard
-	var tags [blockRows]uint16
+	var prefixes [blockRows]references.Prefix
 	for i := range count {
 		cacheline.Fetch(&x.rows.Read(first + i)[0])
 	}
 	for i := range count {
-		shards[i], tags[i] = x.shardOf(x.rows.Read(first + i))
-		cacheline.Fetch(shards[i])
+		prefixes[i] = references.Prefix(binary.BigEndian.Uint64(x.rows.Read(first + i)))
 	}
-	for i, s := range shards[:count] {
-		if s.used > 0 {
-			cacheline.Fetch(&s.cells[s.wrap(int(tags[i]))])
+	x.prefetchKeys(prefixes[:count])
+}
+
+// prefetchKeys asks for the homes of the keys with some prefixes. The second loop needs what the first has asked for.
+func (x *keyIndex) prefetchKeys(prefixes []references.Prefix) {
+	var key [8]byte
+	for _, p := range prefixes {
+		s, _ := x.shardOf(binary.BigEndian.AppendUint64(key[:0], uint64(p)))
+		cacheline.Fetch(s)
+	}
+	for _, p := range prefixes {
+		if s, tag := x.shardOf(binary.BigEndian.AppendUint64(key[:0], uint64(p))); s.used > 0 {
+			cacheline.Fetch(&s.cells[s.wrap(int(tag))])
 		}
 	}
 }

@@ -68,7 +68,11 @@ func (l hostedLedger) hasRuns() bool { return l.book != nil && l.book.version >=
 
 func (l hostedLedger) TakeSearch(search []byte) {
 	if l.hasRuns() {
-		l.book.runs.takeSearch(search)
+		x := &l.book.runs
+		x.takeSearch(search)
+		// The commands that follow will look for these keys in memory too.
+		l.book.referenceSlots.prefetchKeys(x.search.Prefixes)
+		x.resident.slots.prefetchKeys(x.search.Prefixes)
 	}
 }
 
