@@ -52,12 +52,14 @@ func (b *book) windowQueues() int {
 	return queueUndated
 }
 
-// shareOf is how many blocks a name has in the window.
-func (b *book) shareOf(n *name) (blocks int) {
+// rank follows a change in how many blocks a name has in the window.
+func (b *book) rank(n *name) {
+	b.holders.Delete(deadline{-n.held, uint64(n.at)})
+	n.held = 0
 	for _, queue := range n.queues[:b.windowQueues()] {
-		blocks += len(queue)
+		n.held += int64(len(queue))
 	}
-	return blocks
+	b.holders.Set(deadline{-n.held, uint64(n.at)})
 }
 
 // spareBlocks is how many more blocks the window takes. It is negative once its bound has been lowered.
@@ -120,7 +122,7 @@ func (b *book) addBlock(n *name, kind int) {
 	if kind < b.windowQueues() && b.spareBlocks() <= 0 {
 		// A name takes room only from one that would still have as much.
 		victim := b.biggestHolder()
-		if own := b.shareOf(n); own > 0 && own+1 >= b.shareOf(victim) {
+		if n.held > 0 && n.held+1 >= victim.held {
 			victim = n
 		}
 		b.cut(victim)
@@ -137,6 +139,7 @@ func (b *book) addBlock(n *name, kind int) {
 		b.references.Append()
 	}
 	n.queues[kind] = append(n.queues[kind], at)
+	b.rank(n)
 }
 
 // oldest gives that of a name's first few queues whose first block is the oldest, and that block's newest time. One must have a block.
@@ -154,14 +157,9 @@ func (b *book) oldest(n *name, queues int) (kind int, newest int64) {
 }
 
 // biggestHolder gives the name with the most blocks, and of several the one that got its row first.
-func (b *book) biggestHolder() (biggest *name) {
-	most := -1
-	for _, n := range b.namesBySlot {
-		if own := b.shareOf(n); own > most {
-			biggest, most = n, own
-		}
-	}
-	return biggest
+func (b *book) biggestHolder() *name {
+	first, _ := b.holders.Min()
+	return b.namesBySlot[first.of]
 }
 
 // cut takes a name's oldest block out of the window before its time.
@@ -212,6 +210,7 @@ func (b *book) release(n *name, toRun bool) {
 	if n.queues[kind] = n.queues[kind][1:]; kind == queueUndated {
 		b.undatedBlocks--
 	}
+	b.rank(n)
 	b.schedule(n)
 }
 
