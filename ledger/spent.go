@@ -40,15 +40,19 @@ func (n *name) everDated() int { return n.blockCount() + n.spent/blockRows }
 func (b *book) everDated() int { return b.datedBlocks() + int(b.spent.Len())/blockRows }
 
 func (b *book) answerDatedRoom(caller machine.Caller) ([]byte, error) {
+	of, own, all := boundDated, (*name).everDated, b.everDated()
+	if b.version >= 6 && b.bounds[boundDated] == 0 {
+		of, own, all = boundUndated, func(n *name) int { return len(n.queues[queueUndated]) }, b.undatedBlocks
+	}
 	switch {
 	case !caller.ReadsAll:
 		return nil, errNeedsReader
-	case b.bounds[boundDated] == 0 || b.runs.last || len(b.namesBySlot) == 0:
-		return nil, fmt.Errorf("%w: no bound counts any dated reference", machine.ErrNotFound)
+	case b.bounds[of] == 0 || b.runs.last || len(b.namesBySlot) == 0:
+		return nil, fmt.Errorf("%w: no bound counts any reference", machine.ErrNotFound)
 	}
-	n := slices.MaxFunc(b.namesBySlot, func(x, y *name) int { return x.everDated() - y.everDated() })
-	left := max(0, b.blocksUnder(boundDated)-n.everDated()-b.everDated()) / 2
-	room := DatedRoom{Used: uint64(n.everDated()) * blockRows, Left: uint64(left) * blockRows, Bound: b.bounds[boundDated]}
+	n := slices.MaxFunc(b.namesBySlot, func(x, y *name) int { return own(x) - own(y) })
+	left := max(0, b.blocksUnder(of)-own(n)-all) / 2
+	room := DatedRoom{Used: uint64(own(n)) * blockRows, Left: uint64(left) * blockRows, Bound: b.bounds[of]}
 	copy(room.Name[:], n.text)
 	return fixed(room)
 }

@@ -60,19 +60,22 @@ func (n *node) checkReferences() {
 	}
 }
 
-// checkDatedRoom raises an alarm once an owner has used three quarters of its room for dated references.
+// checkDatedRoom raises an alarm once an owner has used three quarters of its room for references, in a ledger that bounds them.
 func (n *node) checkDatedRoom() {
 	const code = "references_nearly_full"
-	answer, _, err := n.replica.Query(machine.Caller{ReadsAll: true}, ledger.DatedRoomQuery())
+	answer, view, err := n.replica.Query(machine.Caller{ReadsAll: true}, ledger.DatedRoomQuery())
 	room, parseErr := ledger.ParseAnswer[ledger.DatedRoom](answer)
 	if err != nil || parseErr != nil || 3*room.Left > room.Used {
 		n.alarms.Clear(code)
 		return
 	}
+	bound, action := "dated", "Run tally upgrade finish, after which no reference is full. Until then raise the bound with tally bounds dated=N, which costs every node 30 bytes a reference."
+	if view.Facts.MachineVersion() >= 6 {
+		bound, action = "undated", "Raise the bound with tally bounds undated=N, which costs every node 46 bytes a reference. Or end the forgetting, with any other value of dated than 0."
+	}
 	n.alarms.Raise(code,
-		fmt.Sprintf("%s has booked about %d dated references, and under the bound of %d is refused as full after about %d more",
-			bytes.TrimRight(room.Name[:], "\x00"), room.Used, room.Bound, room.Left),
-		"Run tally upgrade finish, after which no reference is full. Until then raise the bound with tally bounds dated=N, which costs every node 30 bytes a reference.")
+		fmt.Sprintf("%s has booked about %d %s references, and under the bound of %d is refused as full after about %d more",
+			bytes.TrimRight(room.Name[:], "\x00"), room.Used, bound, room.Bound, room.Left), action)
 }
 
 // checkCut raises an alarm while the ledger's bound makes it forget references before their time.

@@ -4,5 +4,5 @@
 - **How it showed.** All of an owner's dated references were `full`, and nothing told the operator.
 - **Cause.** No node watched that bound.
 - **Fix.** `references_nearly_full` stands once an owner has used three quarters of its room. The refusal stays, since past it the ledger could not tell a repeat.
-- **Test.** `TestAnAlarmComesBeforeAnOwnersDatedReferencesAreRefused` failed without the fix.
+- **Test.** `TestAnAlarmComesBeforeAnOwnersReferencesAreRefused` failed without the fix.
 - **Cost.** Each check of a node's alarms passes over the ledger's names.
