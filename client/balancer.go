@@ -20,6 +20,8 @@ const (
 	dialsPerLook = 4
 	shunFor      = 15 * time.Second
 	renewEvery   = 2 * time.Second
+	// After eagerLooks that meet only one node, the time between them doubles, up to shunFor.
+	eagerLooks = 3
 	// movesPerRead ends a read that every node behind an address fails.
 	movesPerRead = 3
 )
@@ -34,6 +36,7 @@ type backends struct {
 	shunned map[string]bool
 	since   time.Time
 	inVain  time.Time // when the last look ended, if it found no other node
+	alike   int       // the looks in a row that have met none but the current node
 }
 
 type backend struct {
@@ -75,25 +78,44 @@ func (r *Reader) leaveAfterStream(ctx context.Context, n *node, failure error) {
 	r.triesAnother(ctx, n, time.Now(), failure)
 }
 
+// beginLook shuns the current node, and returns how many dials may look for another now.
+// An address that keeps leading to one node likely hides no other, and that node has enough trouble without its readers' handshakes.
+func (b *backends) beginLook() (dials int) {
+	if time.Since(b.inVain) > 2*shunFor {
+		b.alike = 0
+	}
+	if time.Since(b.since) > shunFor {
+		if b.shunned, b.since = map[string]bool{}, time.Now(); b.alike < eagerLooks {
+			b.inVain = time.Time{}
+		}
+	}
+	b.shunned[b.current.Load().name] = true
+	switch {
+	case time.Since(b.inVain) < min(shunFor, renewEvery<<min(eagerLooks, max(0, b.alike+1-eagerLooks))):
+		return 0
+	case b.inVain.IsZero():
+		return dialsPerLook
+	}
+	return 1 // That may have been chance, and a tail gives up before all is forgotten.
+}
+
 // lookBehind dials a node's address until one answers that has not failed of late.
 func (r *Reader) lookBehind(n *node) {
 	b := &n.backends
-	if time.Since(b.since) > shunFor {
-		b.shunned, b.since, b.inVain = map[string]bool{}, time.Now(), time.Time{}
-	}
-	b.shunned[b.current.Load().name] = true
-	dials := dialsPerLook
-	if time.Since(b.inVain) < renewEvery {
+	dials := b.beginLook()
+	if dials == 0 {
 		return
-	} else if !b.inVain.IsZero() { // That may have been chance, and a tail gives up before all is forgotten.
-		dials = 1
 	}
 	ctx, cancel := context.WithTimeout(r.life, dialTimeout)
 	defer cancel()
+	b.alike++
 	for range dials {
 		conn, err := r.transport.Dial(ctx, n.address, transport.Read)
 		if err != nil {
 			continue
+		}
+		if conn.Peer.Name != b.current.Load().name {
+			b.alike = 0
 		}
 		if !b.shunned[conn.Peer.Name] {
 			if met, err := r.meet(n.target, conn); err == nil {
