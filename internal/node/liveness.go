@@ -31,7 +31,7 @@ func (l *liveness) run(ctx context.Context, status func() *tallyv1.NodeStatus) {
 		l.asked.Store(new(time.Now()))
 		l.latest.Store(status())
 		l.asked.Store(nil)
-		wait.Sleep(ctx, time.Second)
+		wait.Tick(ctx, time.Second)
 	}
 }
 

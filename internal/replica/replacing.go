@@ -20,7 +20,7 @@ const (
 
 // tend keeps a snapshot ready to lend, until ctx ends.
 func (s *snapshots) tend(ctx context.Context) {
-	for wait.Sleep(ctx, retryEvery) {
+	for wait.Tick(ctx, retryEvery) {
 		s.r.forgetUnjoined()
 		s.r.joinLate(ctx)
 		if s.r.state.Load() == nil || s.r.haltError() != nil || !s.followArchive() {

@@ -90,7 +90,7 @@ func New(log *store.Store, host string) *Keeper {
 func (k *Keeper) Start() {
 	k.workers.Go(k.run)
 	k.workers.Go(func() {
-		for wait.Sleep(k.ctx, stepInterval) {
+		for wait.Tick(k.ctx, stepInterval) {
 			k.watchArchive()
 		}
 	})

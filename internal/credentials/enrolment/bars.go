@@ -44,7 +44,7 @@ func keepReminding(ctx context.Context, logTime func() int64, due func() bool, r
 
 // awaitEndOfStandstill returns once log time has stood for longer than lagging and then moved, or ctx has ended.
 func awaitEndOfStandstill(ctx context.Context, logTime func() int64) {
-	for seen, moved := logTime(), time.Now(); wait.Sleep(ctx, renewalPause/2); {
+	for seen, moved := logTime(), time.Now(); wait.Tick(ctx, renewalPause/2); {
 		if now := logTime(); now != seen {
 			if time.Since(moved) > lagging {
 				return
@@ -56,7 +56,7 @@ func awaitEndOfStandstill(ctx context.Context, logTime func() int64) {
 
 // keepProvingRevocations has a learner keep their proofs, for a successor that inherits less than it holds, until ctx ends.
 func (s *Service) keepProvingRevocations(ctx context.Context) {
-	for kept := uint64(0); wait.Sleep(ctx, pki.ReloadInterval/2); {
+	for kept := uint64(0); wait.Tick(ctx, pki.ReloadInterval/2); {
 		var response enrol.Response
 		changed := s.Replica.Facts().Changed(verify.FactTrust)
 		if changed == kept || s.proveTrust(ctx, &response, nil) != nil {

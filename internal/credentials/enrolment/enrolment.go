@@ -174,7 +174,7 @@ func (s *Service) followVoters() { s.Keeper.Follow(s.Replica.Trust().History().M
 // keepNotingVoters does so once more when the node stops.
 func (s *Service) keepNotingVoters(ctx context.Context) {
 	for running := true; running; {
-		running = wait.Sleep(ctx, pki.ReloadInterval)
+		running = wait.Tick(ctx, pki.ReloadInterval)
 		s.followVoters()
 		s.Keeper.NoteVoters()
 	}

@@ -184,7 +184,7 @@ func (s *Service) draftRenewal(d *draft, asked renewal) (*x509.Certificate, erro
 
 // keepLoggingRenewals notes in their rows the renewals that were handed over while the log was stopped.
 func (s *Service) keepLoggingRenewals(ctx context.Context) {
-	for wait.Sleep(ctx, renewalPause) {
+	for wait.Tick(ctx, renewalPause) {
 		for key, value := range s.unlogged.Range {
 			if s.logGeneration(ctx, value.(*x509.Certificate)) == nil {
 				s.unlogged.CompareAndDelete(key, value)

@@ -183,7 +183,7 @@ func (n *Node) step(f func(now time.Duration)) {
 // every calls f at an interval until the node stops.
 func (n *Node) every(interval time.Duration, f func()) {
 	n.tasks.Go(func() {
-		for wait.Sleep(n.ctx, interval) {
+		for wait.Tick(n.ctx, interval) {
 			f()
 		}
 	})
