@@ -3,6 +3,7 @@ package cluster
 import (
 	"runtime"
 	"strconv"
+	"time"
 
 	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
@@ -18,6 +19,8 @@ const (
 	// A herd of learners wakes together for each block. However nice they are, a voter then waits behind some of them,
 	// unless they are in the scheduler's idle class.
 	herd = 100
+	// While a learner waits for a processor, Go's monitor thread would wake every 20 µs, and take a third of its time.
+	herdSlack = 5 * time.Millisecond
 )
 
 // Crowded reports whether a machine has so many learners that they must be kept out of the voters' way.
@@ -46,7 +49,7 @@ func (n *Node) share(service *process.Service) {
 	learners, leastThreads := len(Local(c.Learners)), 2
 	service.Nice = learnerNice
 	if learners >= herd {
-		service.Idle, leastThreads = true, 1
+		service.Idle, service.TimerSlack, leastThreads = true, herdSlack, 1
 	}
 	// Hundreds of runtimes that each think the whole machine theirs spend it on waking threads.
 	if threads := max(leastThreads, runtime.NumCPU()/learners); threads < min(8, runtime.NumCPU()) {

@@ -14,10 +14,13 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -58,7 +61,9 @@ type Service struct {
 	Env     []string // on top of the lab's own
 	Nice    int      // on top of the lab's own
 	Idle    bool     // it gets a processor only while nothing else wants one
-	CPUs    []int    // the only processors that it may use, if any are listed
+	// TimerSlack is how late the kernel may end its sleeps, if that is not to be the default.
+	TimerSlack time.Duration
+	CPUs       []int // the only processors that it may use, if any are listed
 	// Start starts each run; nil starts it here.
 	Start Starter
 	// Log is the file that the output of every run is appended to.
@@ -103,7 +108,7 @@ func (s *Service) Release() error {
 	if start == nil {
 		start = (*exec.Cmd).Start
 	}
-	if err := start(cmd); err != nil {
+	if err := withTimerSlack(s.TimerSlack, func() error { return start(cmd) }); err != nil {
 		return fmt.Errorf("start %s: %w", s.Program, err)
 	}
 	c := &child{Process: cmd.Process, exited: make(chan struct{}), stopping: make(chan struct{})}
@@ -117,6 +122,18 @@ func (s *Service) Release() error {
 	}
 	go s.await(cmd, c)
 	return nil
+}
+
+// withTimerSlack lends the slack to this thread, from which a process inherits it.
+func withTimerSlack(slack time.Duration, start func() error) error {
+	if slack != 0 {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		set := func(d time.Duration) { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(d), 0, 0, 0) } // It only saves time.
+		set(slack)
+		defer set(0)
+	}
+	return start()
 }
 
 func (s *Service) await(cmd *exec.Cmd, c *child) {

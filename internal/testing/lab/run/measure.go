@@ -77,7 +77,7 @@ func (m *machine) measure(ctx context.Context, start time.Time) Measurements {
 	duration := m.sc.Duration.D()
 	cpus, _ := process.Allowed(1) // Without them the counters show no time.
 	asking.Go(func() { result.Counters = probe.Count(ctx, start, duration, cpus, m.cluster.Device) })
-	for at := time.Duration(0); at < duration; {
+	for at := time.Duration(0); at < duration && ctx.Err() == nil; {
 		at = min(at+max(duration/footprintSamples, time.Second), duration)
 		wait.Sleep(ctx, time.Until(start.Add(at)))
 		if m.cluster.HasClients() {
