@@ -41,9 +41,11 @@ const (
 	// partTime is how long a peer may take to read a megabyte of the range that it asked for.
 	partTime = 30 * time.Second
 
-	// Watchers are told of the log's growth every watchEach for each of them, so a voter sends a few thousand such messages a second at most.
-	watchEach  = 250 * time.Microsecond
-	leastWatch = 2 * time.Millisecond
+	// Watchers are told of the log's growth every watchEach for each of them. A voter may have a whole herd, and sends
+	// 500 such messages a second at most.
+	watchEach      = 250 * time.Microsecond
+	voterWatchEach = 2 * time.Millisecond
+	leastWatch     = 2 * time.Millisecond
 )
 
 // Serve answers one connection of the mesh's protocol, until it ends.
@@ -356,6 +358,10 @@ func (n *Node) rangeStart(m fetch) (local.Span, error) {
 
 // tellWatchers wakes the writers of the links that watch the log, which then say what it holds.
 func (n *Node) tellWatchers() {
+	each := watchEach
+	if n.sealer != nil {
+		each = voterWatchEach
+	}
 	for n.ctx.Err() == nil {
 		next, watchers := n.cfg.Log.Head().Next, 0
 		n.mu.Lock()
@@ -369,7 +375,7 @@ func (n *Node) tellWatchers() {
 		if watchers == 0 {
 			next = n.watched
 		}
-		wait.Sleep(n.ctx, max(leastWatch, time.Duration(watchers)*watchEach))
+		wait.Sleep(n.ctx, max(leastWatch, time.Duration(watchers)*each))
 		wait.For(n.ctx, next)
 	}
 }

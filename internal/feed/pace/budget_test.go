@@ -138,3 +138,24 @@ func TestTheFloorDoesNotYieldToLatencyThatAHostCausesByItself(t *testing.T) {
 		t.Errorf("beyond that it allows %d MB/s, want 9", got)
 	}
 }
+
+func TestAHerdsHigherFloorYieldsAsTheLogsDoes(t *testing.T) {
+	b, size := NewGentleBudget(1e6, 96e6), uint64(1)
+	b.SetFloors(250e3, 2500e3)
+	for _, step := range []struct {
+		latency time.Duration
+		inUse   bool
+		want    int
+	}{{20 * time.Millisecond, false, 2500}, {30 * time.Millisecond, true, 2500}, {60 * time.Millisecond, true, 750}} {
+		for range 100 {
+			if step.inUse {
+				b.Spend(100_000, 300)
+			}
+			size += 100
+			b.adjust(step.latency, 1, size)
+		}
+		if got := int(b.limiter.Limit()/1e3 + 0.5); got != step.want {
+			t.Errorf("at a latency of %v it allows %d kB/s, want %d", step.latency, got, step.want)
+		}
+	}
+}

@@ -12,6 +12,8 @@ import (
 const (
 	// Silence is how long a learner may go without reporting, which it does every second, before it counts as absent.
 	Silence = 5 * time.Second
+	// For staleReports after a silence, a learner's reports may be those that waited in its sockets, and hide its lag.
+	staleReports = 3 * time.Second
 	// penalty is how long a learner stays a leaf before it is tried as a relay again, and how long a complaint counts.
 	penalty = 10 * time.Minute
 	// forgotten is how long a learner that is away keeps its row, and so its place and its line in status.
@@ -195,7 +197,7 @@ func (k *Keeper) Plan(now time.Time, r Roster) Plan {
 		}
 		if p.silent(m) {
 			absent++
-		} else if k.of(m.Name).strain.lag > Silence {
+		} else if d := k.of(m.Name); d.strain.lag > Silence || now.Sub(d.backAt) < staleReports {
 			far++
 		}
 	}

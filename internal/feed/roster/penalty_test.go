@@ -163,3 +163,17 @@ func TestRelaysWithNoRoomAreRelievedBeforeTheyLag(t *testing.T) {
 		t.Errorf("%v are still slow once they have room", o.with(Slow))
 	}
 }
+
+// What a learner reported as it was cut off comes first, and shows no lag.
+func TestTheRosterWaitsForTheNewerReportsOfAHerdThatHasJustReturned(t *testing.T) {
+	o := newOffice(60)
+	o.follow(time.Second)
+	o.complainOf(o.Members[10].Name, false)
+	o.now = o.now.Add(2 * Silence)
+	if o.follow(2 * time.Second); len(o.with(Slow)) != 0 {
+		t.Fatal("the roster has changed, though the learners may be far behind")
+	}
+	if o.follow(2 * time.Second); len(o.with(Slow)) != 1 {
+		t.Errorf("%v are slow once the herd has shown that it is current, want one", o.with(Slow))
+	}
+}

@@ -37,8 +37,11 @@ const (
 	leastGather = 2 * time.Millisecond
 	busyGather  = 16 * time.Millisecond
 	mostGather  = 70 * time.Millisecond
-	// mostRest is a little less than a learner takes for an outage.
-	mostRest = quiet * 5 / 6
+	// shortRest is a little less than a learner takes for an outage. A forest that needs more is so slow that its learners have slack.
+	shortRest = quiet * 5 / 6
+	mostRest  = 3 * shortRest
+	// reportDelay is how long a head may put off its report, which is no queue.
+	reportDelay = 50 * time.Millisecond
 	// From smallForest learners on, some are likely on narrow links, so a block waits until its chunks are worth their headers.
 	smallForest = 8
 )
@@ -67,6 +70,7 @@ type Flow struct {
 	bytes     int
 	quickest  time.Duration // from sealing to the heads' report
 	slowest   time.Duration // of late
+	recent    time.Duration // for the last few blocks
 	lately    int           // the most bytes that they have applied in one period
 	period    int           // and in this one
 	since     time.Duration
@@ -142,7 +146,8 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 		f.Cursor, f.flight, f.bytes = applied, nil, 0
 	case f.lost(herd.ReportedAt) && applied >= own.Oldest:
 		f.Cursor, f.flight, f.bytes = applied, nil, 0
-		f.lately, f.backoff, f.calmAt = f.lately/2, min(mostBackoff, f.backoff+1), now+10*lostAfter<<f.backoff
+		f.lately, f.backoff = f.lately/2, min(mostBackoff, f.backoff+1)
+		f.calmAt = now + 4*f.patience()
 	case f.Cursor < own.Oldest:
 		f.Cursor, f.flight, f.bytes = own.Size, nil, 0
 	}
@@ -151,12 +156,14 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	return live || f.bytes < f.window()
 }
 
+func (f *Flow) patience() time.Duration { return (lostAfter + 2*f.slowest) << f.backoff }
+
 // lost goes by the time of the latest report, since heads that have fallen silent may yet get everything.
 func (f *Flow) lost(now time.Duration) bool {
 	if len(f.flight) == 0 {
 		return false
 	}
-	patience, waited := (lostAfter+2*f.slowest)<<f.backoff, now-max(f.flight[0].at, f.heardAt)
+	patience, waited := f.patience(), now-max(f.flight[0].at, f.heardAt)
 	return min(waited, now-f.movedAt) > patience || waited > 5*patience
 }
 
@@ -170,13 +177,13 @@ func (f *Flow) Spacing(bytes int) time.Duration {
 func (f *Flow) Slowest() time.Duration { return f.slowest }
 
 // Rest is the least time between a light log's blocks. Those cost a learner the same whatever they hold, so a forest
-// that is slow to apply them gets fewer.
+// that is slow to apply them gets fewer: about one for each time that they wait in its queues.
 func (f *Flow) Rest(now time.Duration) time.Duration {
-	took := f.slowest
+	took := f.recent
 	if len(f.flight) > 0 {
 		took = max(took, now-f.flight[0].at)
 	}
-	return min(mostRest, took/3)
+	return max(min(shortRest, took-f.quickest-reportDelay), min(mostRest, took/3))
 }
 
 // BlockBytes is the most that the next block should hold.
@@ -196,6 +203,7 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 	for len(f.flight) > 0 && f.flight[0].end <= applied {
 		done := f.flight[0]
 		f.slowest = max(f.slowest-f.slowest/32, min(now-max(done.at, f.heardAt), max(2*lostAfter, min(mostSlack/2, 2*f.slowest))))
+		f.recent += (now - max(done.at, f.heardAt) - f.recent) / 4
 		f.usual += (min(now-done.at, flightTime) - f.usual) / 4
 		switch took := now - done.at; {
 		case done.bytes == 0:

@@ -24,3 +24,14 @@ func TestWhatWasQueuedOnReplacedLinksIsSentAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowForestIsSentItsWindowAgainEverMoreRarely(t *testing.T) {
+	f, copies := Flow{Cursor: 1000, slowest: 2 * time.Second}, 0
+	for now := time.Second; now < 2*time.Minute; now += 100 * ms {
+		if f.Open(now, Herd{Heads: 20, Applied: 1000, ReportedAt: now}, Holding{Size: 9000}); f.Cursor == 1000 {
+			f.Sent(now, Holding{Size: 2000}, leastFlight)
+			copies++
+		}
+	}
+	atMost(t, "copies in two minutes", float64(copies), 5)
+}

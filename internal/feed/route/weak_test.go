@@ -25,6 +25,35 @@ func busyOnHosts(t *testing.T, learners int, c costs, withheld func(*world) floa
 
 func asMeasured(w *world) float64 { return drawWithheld(w.random) }
 
+func (w *world) holdAll(d time.Duration) {
+	for _, n := range w.learners {
+		n.silence()
+	}
+	w.run(d)
+	for _, n := range w.learners {
+		n.resume()
+	}
+}
+
+// releasedStarved is a hundred learners of a light log that were cut off for 9 s. They share a host, so that everything takes
+// each some times as long. Their handshakes cost nothing.
+func releasedStarved(t *testing.T, times float64) *world {
+	t.Parallel()
+	w := newWorld(1, sparseFrom, 20e3, 0)
+	w.run(time.Second)
+	w.onHosts(costs{in: 3, out: 3, read: 1, parse: 2, apply: 6, message: 50 * time.Microsecond, block: 600 * time.Microsecond}.times(times), func() float64 { return 0.1 })
+	w.rate = 220e3
+	w.run(15 * time.Second)
+	w.holdAll(9 * time.Second)
+	return w
+}
+
+func TestAStarvedHerdGetsFewerBlocksAndCatchesUp(t *testing.T) {
+	w := releasedStarved(t, 100)
+	w.run(12 * time.Second)
+	atMost(t, "the lag of 99 in 100", w.lagAt(0.99), 1500*ms)
+}
+
 // lagAt is the lag that a share of the learners is within.
 func (w *world) lagAt(share float64) time.Duration {
 	var lags []int64
@@ -100,13 +129,7 @@ func TestAHerdOnWeakHostsCatchesUp(t *testing.T) {
 	w := busyOnHosts(t, *weakLearners, measuredCosts.times(0.6), asMeasured)
 	w.run(3 * time.Second)
 	atMost(t, "staleness", w.measure(3*time.Second), 400*ms)
-	for _, n := range w.learners {
-		n.silence()
-	}
-	w.run(1250 * ms)
-	for _, n := range w.learners {
-		n.resume()
-	}
+	w.holdAll(1250 * ms)
 	w.run(5 * time.Second)
 	atMost(t, "the lag of nine in ten, 5 s after the release", w.lagAt(0.9), 250*ms)
 	t.Log("and of 99 in 100:", w.lagAt(0.99))
