@@ -21,7 +21,7 @@ var accounts = flag.Uint64("accounts", 10_000_000, "for BenchmarkAccounts")
 
 // BenchmarkAccounts is one node's memory, and its work for each second of 40,000 transfers between uniformly drawn accounts.
 func BenchmarkAccounts(b *testing.B) {
-	tuning.Start(b.Context(), true, 1<<40)
+	tuning.Start(b.Context(), tuning.Voter, 1<<40)
 	for _, c := range []struct {
 		name   string
 		atOnce uint32

@@ -35,6 +35,16 @@ func TestALearnerCollectsLessOftenOnlyWhileItIsBusyAndSmall(t *testing.T) {
 	}
 }
 
+func TestANotaryCollectsLessOftenOnlyWhileItIsBusy(t *testing.T) {
+	for h, want := range map[heap]int{
+		{live: 2 << 20, perSecond: 50 << 10}: 100, {live: 2 << 20, perSecond: 1 << 20}: 500, {live: 4 << 20, perSecond: 8 << 20}: 400,
+	} {
+		if got := notaryGCPercent(h); got != want {
+			t.Errorf("%+v: got %d, want %d", h, got, want)
+		}
+	}
+}
+
 func TestThreadsComeAtOnceAndGoAfterALongCalm(t *testing.T) {
 	n := threads{count: voterThreads, most: 24}
 	for _, c := range []struct {

@@ -9,7 +9,6 @@
 package record
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -41,25 +40,31 @@ type Record struct {
 	file     disk.File
 	sequence uint64
 	failure  error
+	page     [pageSize]byte // is used again, or it would be half of a notary's garbage
 }
 
 // Create durably makes the file with its first value, in place of any other.
 func Create(fsys disk.FS, path string, value []byte) error {
-	return disk.WriteFile(fsys, path, append(make([]byte, pageSize), encode(1, value, nil)...))
+	pages := make([]byte, 2*pageSize)
+	encode(pages[pageSize:], 1, value, nil)
+	return disk.WriteFile(fsys, path, pages)
 }
 
-func encode(sequence uint64, value, annex []byte) (page []byte) {
+func encode(page []byte, sequence uint64, value, annex []byte) {
 	if size := len(value) + len(annex); size > MaxValue {
 		panic(fmt.Sprintf("record: a value of %d bytes does not fit a sector", size))
 	}
-	var sector [sectorSize]byte
+	sector := page[:sectorSize]
+	clear(sector)
 	w := wire.Writer(sector[:0])
 	w.U8(version)
 	w.U64(sequence)
 	w.Bytes(value)
 	w.Bytes(annex)
 	binary.BigEndian.PutUint32(sector[summed:], crc32.Checksum(sector[:summed], castagnoli))
-	return bytes.Repeat(sector[:], pageSize/sectorSize)
+	for other := range slices.Chunk(page[sectorSize:], sectorSize) {
+		copy(other, sector)
+	}
 }
 
 // Open returns the record at a path and its value with the annex, which are durable.
@@ -119,7 +124,8 @@ func (r *Record) load() ([]byte, error) {
 func (r *Record) Save(value []byte, annex ...byte) error {
 	if r.failure == nil {
 		r.sequence++
-		r.failure = r.write(encode(r.sequence, value, annex))
+		encode(r.page[:], r.sequence, value, annex)
+		r.failure = r.write(r.page[:])
 	}
 	return r.failure
 }

@@ -151,7 +151,7 @@ func (a *app) runNode(ctx context.Context, role pki.Roles, settings config.Node,
 	if role == pki.Notary {
 		tuning.LimitThreads(notaryThreads)
 	}
-	tuning.Start(ctx, role == pki.Voter, limits.Memory)
+	tuning.Start(ctx, map[pki.Roles]tuning.Role{pki.Voter: tuning.Voter, pki.Notary: tuning.Notary}[role], limits.Memory)
 	// The node's last error must not keep it from exiting, and so from being restarted.
 	signal.Ignore(syscall.SIGPIPE)
 	signal.Ignore(syscall.SIGHUP) // Tools send it after changing certificates, which a node reads again by itself.
