@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
+	"tally/internal/references"
 	"tally/ledger"
 	"tally/machine"
 )
@@ -167,5 +169,47 @@ func TestAnUnsearchedReferenceIsNeverCalledUnbooked(t *testing.T) {
 	answer, err := h.Query(machine.Caller{Name: "ann"}, ledger.ReferenceQuery("ann", "0"))
 	if got, _ := ledger.ParseAnswer[ledger.ReferenceState](answer); err != nil || got.Forgotten != ledger.AnyDate {
 		t.Errorf("the answer is %+v: %v", got, err)
+	}
+}
+
+// While runs last, one row says that an owner is in many of them, until a later hour or a new length of numbers begins the next.
+func TestRunsThatLastedAreForgottenOneByOne(t *testing.T) {
+	t.Parallel()
+	const bills = 1000
+	text := func(n int) string { return fmt.Sprintf("%0*d", 5+n/300, n) }
+	nodes := []*hostedBank{newHostedBank(t, 6, smallRuns), newHostedBank(t, 6, smallRuns)}
+	for i, h := range nodes {
+		forgetDownTo := func(rows uint64) {
+			h.bound(map[string]uint64{"recent_references": 256, "dated": 0, "references": 256 + rows})
+			h.pass(time.Millisecond)
+			if h.bound(map[string]uint64{"recent_references": 256}); i == 1 {
+				h.restart()
+			}
+		}
+		forgetDownTo(256)
+		h.flood("bob") // His blocks put the owner's new lengths in the middle of runs.
+		for n := range bills {
+			if h.searched(ledger.OK, "ann", ref(text(n), ledger.Note(""))); n == 400 {
+				forgetDownTo(384)
+			}
+		}
+		h.store()
+		h.pass(grace)
+		for rows := uint64(896); rows >= 256; rows -= 128 {
+			if forgetDownTo(rows); h.RunNamesOverlap() {
+				t.Fatal("two rows of an owner serve one run, so a snapshot does not order them")
+			}
+			for n := range bills {
+				again := dated(text(n), today.Add(time.Hour), ledger.Note(""))
+				if len(h.lookUp([]references.Prefix{h.PrefixOf("ann", text(n))}).Found) > 0 {
+					if h.searched(ledger.ReferenceReused, "ann", again); ledger.Code(h.execute("ann", again.Encode())[1]) == ledger.OK {
+						t.Fatalf("with no search, %s is booked again", text(n))
+					}
+				}
+			}
+		}
+	}
+	if !bytes.Equal(stateOf(t, nodes[0].Ledger), stateOf(t, nodes[1].Ledger)) {
+		t.Error("a node that has started from snapshots has another state")
 	}
 }
