@@ -32,7 +32,7 @@ func TestAnAuditFindsAFalseSearch(t *testing.T) {
 	b.Drop()
 	missed := references.Search{First: 1, Next: 3, Prefixes: b.Catalog().Keys.OfCommand(nil, "ann", again.Command)}
 	b.Append(verify.Entry{Kind: verify.KindSearch, Submitter: "a", Command: missed.Append(nil)})
-	if code := logtest.Must(ledger.ParseResult(b.Append(again))).Code; code != ledger.TooOld || firstFault(t, b) != verify.KindSearch { // It is spent, so it is not booked again.
+	if code := logtest.Must(ledger.ParseResult(b.Append(again))).Code; code != ledger.OK || firstFault(t, b) != verify.KindSearch { // Only the other voters could have stopped it.
 		t.Errorf("the repeat is %v, and the audit blames %v", code, firstFault(t, b))
 	}
 }
