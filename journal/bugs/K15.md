@@ -1,8 +1,8 @@
-# K15: references are forgotten before 90 days at a high rate
-
-Open: no fix is possible while the ledger is in memory.
+# K15: references met a wall, or were forgotten, at a high rate
 
 - **Found by** a model, in an earlier review of the project's known issues.
-- **How it shows.** The default bound holds 90 days at two references a second, and seven minutes at 40,000. Later repeats, and new payments dated that day, are `too_old`.
-- **Why it stays.** Ninety days at 40,000 a second are 311 billion references, or 14 TB on every node. A new payment cannot be told from a forgotten one of the same date without remembering that, and a filter that could would still take about a terabyte. Refusing at the bound would stop all payments after seven minutes. Forgetting never books twice, raises an alarm, and spares a sender that dates its references by the time.
-- **Test.** `TestAReferenceIsRememberedForNinetyDaysAtAnyRate` is expected to fail.
+- **How it showed.** At 40,000 a second an owner's dated references were `full` after 14 minutes, and undated ones after 7. With the bounds raised, repeats and the day's new payments were `too_old` after 25 hours. Before there were runs, that took seven minutes.
+- **Cause.** Runs on disk were forgotten, so each reference also kept a spent row in every node's memory. Undated ones never left it.
+- **Fix.** [Runs are kept for good](../references-that-last.md), and take undated references too. No bound refuses or forgets one, unless the operator sets `dated` to 0.
+- **Test.** `TestAnHonestOwnerMeetsNoWallOfReferences` was an expected failure. `TestNoBoundRefusesAReferenceAndNoAgeBooksItAgain` has ten times each bound.
+- **Cost.** Each voter takes 3.4 bytes of memory and 38 of disk for every reference ever booked.
