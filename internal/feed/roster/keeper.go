@@ -33,12 +33,13 @@ const (
 
 // Keeper decides the changes to a roster. Every voter tells its own what it hears, and the one that seals asks it for a Plan.
 type Keeper struct {
-	started   time.Time
-	plannedAt time.Time
-	learners  map[string]*dossier
-	followed  Roster
-	usualRoom float64
-	weighedAt time.Time // when that was worked out
+	started      time.Time
+	firstHeardAt time.Time
+	plannedAt    time.Time
+	learners     map[string]*dossier
+	followed     Roster
+	usualRoom    float64
+	weighedAt    time.Time // when that was worked out
 }
 
 // dossier is what a voter has heard of one name.
@@ -85,7 +86,11 @@ func (k *Keeper) of(name string) *dossier {
 // Heard notes a member's report. Relays pass those on, so they can drop or invent one.
 func (k *Keeper) Heard(now time.Time, name string) {
 	d := k.of(name)
-	if now.Sub(d.heardAt) >= Silence {
+	if k.firstHeardAt.IsZero() {
+		k.firstHeardAt = now
+	}
+	// A spare hears no learner until it is seated, which says nothing of whether one had stopped.
+	if now.Sub(d.heardAt) >= Silence && now.Sub(k.firstHeardAt) >= Silence {
 		d.leftAt, d.backAt = d.heardAt, now
 	}
 	d.heardAt = now

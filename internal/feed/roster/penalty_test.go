@@ -177,3 +177,14 @@ func TestTheRosterWaitsForTheNewerReportsOfAHerdThatHasJustReturned(t *testing.T
 		t.Errorf("%v are slow once the herd has shown that it is current, want one", o.with(Slow))
 	}
 }
+
+func TestANewlySeatedVoterLeavesSlowLearnersSlow(t *testing.T) {
+	o := newOffice(30)
+	spare, name := NewKeeper(o.now), o.Members[3].Name
+	o.follow(2 * Silence)
+	o.report(name, true, 500*time.Millisecond, 600*time.Millisecond)
+	o.Keeper = spare
+	if o.follow(2 * Silence); !slices.Equal(o.with(Slow), []string{name}) {
+		t.Errorf("%v are slow, want %s", o.with(Slow), name)
+	}
+}

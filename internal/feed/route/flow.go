@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"tally/internal/feed/stripe"
@@ -26,6 +27,9 @@ const (
 	// or not all of one block in five times that. If it was only queued, the copy makes things worse, so the wait doubles each time.
 	lostAfter   = 400 * time.Millisecond
 	mostBackoff = 4
+	// After an outage the sealer waits while heads keep coming back, for up to mostLinkTime, and then sends only leastFlight until
+	// that has been applied. Whatever went into a forest that is half open would have to be fetched, level by level.
+	mostLinkTime = 5 * LinkTime
 	// A block is at most 25 ms of what the heads apply, within these bounds. A relay sends it to twenty children in one burst.
 	leastBlock = 128 << 10
 	mostBlock  = 800 << 10
@@ -65,24 +69,26 @@ type Flow struct {
 	// Cursor is the next entry to seal.
 	Cursor uint64
 
-	log       meter
-	flight    []flight
-	bytes     int
-	quickest  time.Duration // from sealing to the heads' report
-	slowest   time.Duration // of late
-	recent    time.Duration // for the last few blocks
-	lately    int           // the most bytes that they have applied in one period
-	period    int           // and in this one
-	since     time.Duration
-	heardAt   time.Duration // since when some head has been heard from
-	applied   uint64
-	movedAt   time.Duration // when that last grew
-	backoff   int
-	calmAt    time.Duration // when the back-off ends
-	backlog   bool
-	usual     time.Duration // from sealing to the heads' report
-	silent    bool
-	restartAt time.Duration
+	log        meter
+	flight     []flight
+	bytes      int
+	quickest   time.Duration // from sealing to the heads' report
+	slowest    time.Duration // of late
+	recent     time.Duration // for the last few blocks
+	lately     int           // the most bytes that they have applied in one period
+	period     int           // and in this one
+	since      time.Duration
+	heardAt    time.Duration // since when some head has been heard from
+	applied    uint64
+	movedAt    time.Duration // when that last grew
+	backoff    int
+	calmAt     time.Duration // when the back-off ends
+	backlog    bool
+	usual      time.Duration // from sealing to the heads' report
+	silent     bool
+	restartAt  time.Duration
+	relinkedAt time.Duration // when the first of the heads came back
+	probing    bool          // the heads have applied nothing since the restart
 }
 
 type flight struct {
@@ -123,16 +129,17 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	}
 	// New links after a stall have lost what was queued on the old ones, and the rest of the forest is still opening its own.
 	stalled := len(f.flight) > 0 && now-f.flight[0].at > lostAfter
-	if stalled && f.restartAt == 0 && now-herd.LinkedAt < LinkTime {
-		f.restartAt = herd.LinkedAt + LinkTime
+	if stalled && now-herd.LinkedAt < LinkTime {
+		f.relinkedAt = cmp.Or(f.relinkedAt, herd.LinkedAt)
+		f.restartAt = min(herd.LinkedAt+LinkTime, f.relinkedAt+mostLinkTime)
 	}
 	if now < f.restartAt {
 		return false
 	}
 	if f.restartAt != 0 && herd.Applied >= own.Oldest {
-		f.Cursor, f.flight, f.bytes, f.usual = herd.Applied, nil, 0, flightTime
+		f.Cursor, f.flight, f.bytes, f.usual, f.probing = herd.Applied, nil, 0, flightTime, true
 	}
-	f.restartAt = 0
+	f.restartAt, f.relinkedAt = 0, 0
 	if f.silent {
 		f.silent, f.heardAt, f.since = false, now, now
 	}
@@ -150,6 +157,9 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 		f.calmAt = now + 4*f.patience()
 	case f.Cursor < own.Oldest:
 		f.Cursor, f.flight, f.bytes = own.Size, nil, 0
+	}
+	if f.probing {
+		return f.bytes < leastFlight
 	}
 	// When the log gets busy, the heads have applied little of late. Live blocks go all the same, until they are overdue.
 	live := !f.backlog && f.bytes < mostLive && len(f.flight) > 0 && now-f.flight[0].at < f.quickest+flightTime
@@ -212,6 +222,7 @@ func (f *Flow) settle(now time.Duration, applied uint64) {
 		case len(f.flight) == 1 && !f.backlog: // Nothing was queued behind it, so the way may really have got longer.
 			f.quickest += (min(took, 2*f.quickest) - f.quickest) / 16
 		}
+		f.probing = false
 		f.flight, f.bytes, f.period = f.flight[1:], f.bytes-done.bytes, f.period+done.bytes
 	}
 }

@@ -35,3 +35,27 @@ func TestASlowForestIsSentItsWindowAgainEverMoreRarely(t *testing.T) {
 	}
 	atMost(t, "copies in two minutes", float64(copies), 5)
 }
+
+func TestABacklogWaitsUntilTheForestIsWhole(t *testing.T) {
+	const back = 2 * time.Second
+	f, own := Flow{Cursor: 1000, backlog: true, lately: mostFloor}, Holding{Size: 90_000}
+	f.Sent(time.Second, Holding{Size: 2000}, 1000)
+	now, herd := back, Herd{Heads: 20, Applied: 1000}
+	for ; ; now += 10 * ms {
+		if herd.ReportedAt, herd.LinkedAt = now, min(now, back+2*LinkTime); f.Open(now, herd, own) {
+			break
+		}
+	}
+	if now != back+3*LinkTime {
+		t.Errorf("it goes on %v after the first head came back, and the others took %v", now-back, 2*LinkTime)
+	}
+	f.Sent(now, Holding{Size: 2000}, leastFlight)
+	if f.Open(now+ms, herd, own) {
+		t.Error("it sends more before the heads have shown that they get it")
+	}
+	herd.Applied = 2000
+	f.Open(now+100*ms, herd, own)
+	if f.Sent(now+100*ms, Holding{Size: 3000}, leastFlight); !f.Open(now+101*ms, herd, own) {
+		t.Error("its window stays small")
+	}
+}
