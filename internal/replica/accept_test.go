@@ -144,6 +144,38 @@ func TestConflictIsKeptAsEvidence(t *testing.T) {
 	}
 }
 
+func TestOnlyTheSuccessorsOwnForkHaltsANodeThatHoldsTheChosenHistory(t *testing.T) {
+	for name, goesOn := range map[string]bool{"at the founding": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			n, _ := served(w)
+			dropped := w.log.Fork()
+			dropped.Append(logtest.Entry(999))
+			w.transfer()
+			n.checkLedger()
+			testkit.Must(t, n.Store().Sync())
+			n.kill()
+			w.log = w.log.Successor()
+			n.cfg.Genesis = w.log.Genesis
+			testkit.Must(t, n.start())
+			if goesOn {
+				w.transfer()
+				n.checkLedger()
+			}
+			if n.Confront(dropped.Certificate(), verify.Hash{}, nil); n.alarmed("conflict") {
+				t.Fatal("a certificate of the history that the founding dropped halts it")
+			}
+			fork := w.log.Fork()
+			fork.Append(logtest.Entry(998))
+			w.transfer()
+			n.checkLedger()
+			if n.Confront(fork.Certificate(), verify.Hash{}, nil); !n.alarmed("conflict") {
+				t.Error("a fork of the successor does not halt it")
+			}
+		})
+	}
+}
+
 func TestHonestCertificatesAreNoEvidence(t *testing.T) {
 	log := logtest.New("honest")
 	shorter, longer := log.Fill(3).Certificate, log.Fill(4).Certificate

@@ -1,13 +1,8 @@
-# settled-1: `tally status --wait` could exit 0 at its deadline, beside a learner that did not work
+# settled-1: the losing side of a fork halted a successor's nodes
 
-**Found by** the model that fixed [ledgerbook-1](ledgerbook-1.md), whose script then still failed in one run of three.
-
-**How it showed.** The wait exited 0 beside a learner that raised `disk_stuck`.
-
-**Cause.** By reading: the deadline cut the last survey short, after the voters had answered and before the learner had. It then counted as one that only dials out, and its report passed.
-
-**Fix.** A learner that has answered during a wait must answer in the survey that ends it.
-
-**Test.** `TestAReportDoesNotStandInForALearnerThatHasAnswered` in `internal/ops/operator` tests the new rule alone. No test provokes the race.
-
-**Cost.** None.
+- **Found by** the loop of cluster tests, in `TestALearnerOfAShorterAndEarlierHistoryJoinsOnlyByGivingItUp` at 368a312e.
+- **How it showed.** A successor had been founded to settle on one of two histories. A learner of the chosen one halted on `conflict` seven seconds after the other side's learner had. No answer was wrong.
+- **Cause.** The other learner showed its last certificate, which the predecessor had signed. That contradicts the inherited log, and any two such certificates halted a node.
+- **Fix.** A node that holds the whole inherited log, or a certificate of the successor, ignores a predecessor's certificate. The node on the other side still halts and keeps the evidence.
+- **What is left.** A node that holds only a part of the inherited log cannot tell which side it is on, and halts.
+- **Test.** `TestOnlyTheSuccessorsOwnForkHaltsANodeThatHoldsTheChosenHistory`.
