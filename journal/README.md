@@ -199,6 +199,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 |---|---|---|
 | [where-the-time-goes](where-the-time-goes.md) | The main job with 400 learners, beside its limits: who waited, and for what | |
 | [forty-learners](forty-learners.md) | Forty learners, tickets, and UDP against TCP on separate machines | |
+| [four-hundred-learners](four-hundred-learners.md) | The main job with 400 learners of two cores, a second time | |
 | [baseline](baseline.md) | The first commit that did the main job | |
 | [throughput](throughput.md) | What limits the rate, and where a voter's CPU goes | |
 | [cost-of-an-entry](cost-of-an-entry.md) | The serial work for one entry | **In part replaced.** Our own tables for Ed25519 went, and [came back](what-a-voter-costs.md) for nodes only. |
@@ -221,7 +222,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [main-job-on-machines](main-job-on-machines.md) | The main job on separate machines | |
 | [ready-for-400](ready-for-400.md) | The events of `kestrel`, and 400 learners | |
 | [the-worst-seconds](the-worst-seconds.md) | The worst seconds of `kestrel` | |
-| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Figures of earlier builds | |
+| [figures-of-earlier-builds](figures-of-earlier-builds.md) | Figures of earlier builds, with [the trials of their comparison](comparison) | |
 
 ## Testing
 

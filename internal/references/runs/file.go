@@ -4,7 +4,7 @@
 // root, and every part of the index in memory against a checksum. So damage is an error, and never an absence.
 // Files are not merged, which lets a copy from anywhere stand in for any other. Only their indexes are.
 //
-// docs/references.md has the layout of a file.
+// spec/storage-formats.md has the layout of a file.
 package runs
 
 import (
