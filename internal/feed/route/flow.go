@@ -166,7 +166,12 @@ func (f *Flow) Open(now time.Duration, herd Herd, own Holding) bool {
 	return live || f.bytes < f.window()
 }
 
-func (f *Flow) patience() time.Duration { return (lostAfter + 2*f.slowest) << f.backoff }
+func (f *Flow) patience() time.Duration {
+	if f.probing && f.log.rate() > ShareRate/2 { // So little of a busy log meets no queue, and costs little to send again.
+		return (lostAfter/2 + 2*f.quickest) << f.backoff
+	}
+	return (lostAfter + 2*f.slowest) << f.backoff
+}
 
 // lost goes by the time of the latest report, since heads that have fallen silent may yet get everything.
 func (f *Flow) lost(now time.Duration) bool {

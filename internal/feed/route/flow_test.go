@@ -59,3 +59,12 @@ func TestABacklogWaitsUntilTheForestIsWhole(t *testing.T) {
 		t.Error("its window stays small")
 	}
 }
+
+func TestTheFirstBlockAfterAnOutageIsSoonSentAgain(t *testing.T) {
+	f, own := Flow{Cursor: 1000, applied: 1000, probing: true, quickest: 40 * ms, slowest: time.Second}, Holding{Size: 90_000}
+	f.Sent(time.Second, Holding{Size: 2000}, 2*leastFlight)
+	now := time.Second + lostAfter
+	if !f.Open(now, Herd{Heads: 20, Applied: 1000, ReportedAt: now}, own) || f.Cursor != 1000 {
+		t.Errorf("after %v it waits at %d", lostAfter, f.Cursor)
+	}
+}
