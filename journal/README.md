@@ -168,13 +168,13 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [bulk-files-in-the-ledger](bulk-files-in-the-ledger.md) | A file's progress, kept by the ledger | **Replaced** by [named-batches](named-batches.md). |
 | [bulk-files](bulk-files.md) | Why contents may refuse a line, and never skip one | **Replaced** by [named-batches](named-batches.md). |
 | [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **Replaced** by [named-batches](named-batches.md). |
-| [references-on-disk](references-on-disk.md) | Old references on the voters' disks | |
+| [references-on-disk](references-on-disk.md) | Old references on the voters' disks | **In part replaced.** Runs are [kept for good](references-that-last.md). |
 | [audit-queries](audit-queries.md) | Postings, lists of accounts, and an export to PostgreSQL | |
 | [files-by-reference](files-by-reference.md) | Paying a file by its references, and checking it by its total | |
 | [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
-| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | **A design,** not yet built. |
+| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | |
 | [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |
 | [settlement-cycles](settlement-cycles.md) | Netting a range of the log, proving it, and settling it once | |
 | [iso-20022](iso-20022.md) | Paying a pain.001 as lines of a batch, reading XML on many cores, and camt.053 | |
