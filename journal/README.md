@@ -209,6 +209,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [where-the-milliseconds-go](where-the-milliseconds-go.md) | One command's stages on real packets, and the gains that were taken back | |
 | [what-a-learner-costs](what-a-learner-costs.md) | A learner's CPU, and the goroutine that applies | |
 | [a-cheaper-learner](a-cheaper-learner.md) | A learner's roofline and profile, and reading one's own write sooner | |
+| [what-an-entry-costs](what-an-entry-costs.md) | A whole profile of a learner, signing rows where blocks end, and what limits the peak | |
 | [what-a-voter-costs](what-a-voter-costs.md) | A voter's profile at 40,000 commands/s, with [the options that lost](what-a-voter-costs.lost.patch) | **In part replaced.** Results are now [endorsed on demand](a-calm-voters-tail.md). |
 | [a-calm-voters-tail](a-calm-voters-tail.md) | Where `steady`'s tail comes from, and endorsing results on demand, with [the options that lost](a-calm-voters-tail.lost.patch) | |
 | [kestrel-on-poor-links](kestrel-on-poor-links.md) | 8, 43 and 400 learners on VMs as they came, beside the last release | |
