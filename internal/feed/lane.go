@@ -122,7 +122,11 @@ func (c *claim) fill(log local.Log) error {
 		case a.Serial != c.Serial || c.To != forever && (reached >= c.To || a.Certificate.Size <= reached):
 			return forged(errors.New("a block that was not asked for"))
 		}
-		a.checkAhead(log)
+		// A range's blocks are small whenever its source's budget is low. A stream's small ones are those of a node that keeps up.
+		if c.To != forever || a.bytes >= pieceBytes {
+			a.place()
+			a.checkAhead(log)
+		}
 		c.reached.Store(a.Certificate.Size)
 		c.lane.latest.Store(max(c.lane.latest.Load(), a.SourceSize))
 		c.inbox.put(c.wanted, a)

@@ -62,11 +62,8 @@ func (a *arrival) add(raw []byte) error {
 	return nil
 }
 
-// place hashes a large block's part of the tree, so that the goroutine that applies blocks need not.
+// place hashes a block's part of the tree, so that the goroutine that applies blocks need not.
 func (a *arrival) place() {
-	if a.bytes <= 2*pieceBytes {
-		return
-	}
 	pieces, index := a.pieces, a.First
 	a.placing.Go(func() {
 		a.hashing.Wait()
@@ -77,11 +74,9 @@ func (a *arrival) place() {
 	})
 }
 
-// checkAhead does the same for its signatures. A small block's may never be needed, since it merges with the next.
+// checkAhead does the same for its signatures.
 func (a *arrival) checkAhead(log local.Log) {
-	if a.bytes >= pieceBytes {
-		a.placing.Go(func() { a.checked = verify.Block{Certificate: a.Certificate}.CheckedAhead(log.Head().Trust.History()) })
-	}
+	a.placing.Go(func() { a.checked = verify.Block{Certificate: a.Certificate}.CheckedAhead(log.Head().Trust.History()) })
 }
 
 // block waits for the hashes. A thin entry hashes like a full one, so only here can it be refused.
@@ -168,7 +163,6 @@ func readArrival(c *conn) (*arrival, error) {
 			err = a.add(m)
 		case seal:
 			a.seal = m
-			a.place()
 			return a, nil
 		case end:
 			a.Serial, a.end = m.Serial, &m
