@@ -103,8 +103,11 @@ func (b *budget) won(size, backlog int) {
 }
 
 // needless takes that back, since an earlier copy has been answered too.
-func (b *budget) needless(size int) {
+func (b *budget) needless(size int) { b.charge(2 * int(copyCost(size))) }
+
+// charge pays for bytes that are on their way already.
+func (b *budget) charge(bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.spent += 2 * copyCost(size)
+	b.spent += float64(bytes)
 }

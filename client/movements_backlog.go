@@ -58,6 +58,9 @@ type pastReader struct {
 	seeking bool   // the pages before the last mark are yet to be found
 	balance *int64 // after the movements so far, if that is known
 
+	passed      map[uint64]History // pages that it has read on its way back, by their starts
+	passedBytes int
+
 	movements []Movement
 	err       error
 }
@@ -138,20 +141,36 @@ func (b *backlog) stride() uint32 {
 
 // note takes from a checked page what the backlog does not keep, and learns from it.
 func (b *backlog) note(page []Movement) {
-	weight := 0
+	b.weight.Add(int64(b.weigh(page)))
+	b.counted.Add(int64(len(page)))
 	for i := range page {
 		m := &page[i]
-		if weight += movementBytes + len(m.Entry.Command) + len(m.Entry.Attachment); b.proofs {
-			weight += proofBytes
-		} else {
+		if !b.proofs {
 			m.Record = Record{Entry: m.Entry, Receipt: Receipt{Index: m.Index, Result: m.Result}}
 		}
 		if openOf(*m).Count > 1 {
 			b.opens.LoadOrStore(m.Index, *m)
 		}
 	}
-	b.weight.Add(int64(weight))
-	b.counted.Add(int64(len(page)))
+}
+
+func (b *backlog) weigh(page []Movement) (bytes int) {
+	for i := range page {
+		if bytes += movementBytes + len(page[i].Entry.Command) + len(page[i].Entry.Attachment); b.proofs {
+			bytes += proofBytes
+		}
+	}
+	return bytes
+}
+
+// pass keeps a page whose turn has not come, if half of the account's share of the memory has room. Any other is read twice.
+func (b *backlog) pass(p *pastReader, start uint64, page History) {
+	if bytes := p.passedBytes + b.weigh(page.Movements); bytes <= b.bytes/b.accounts/2 {
+		if p.passed == nil {
+			p.passed = map[uint64]History{}
+		}
+		p.passed[start], p.passedBytes = page, bytes
+	}
 }
 
 // openOf is zero unless the movement opened its account.
@@ -167,6 +186,11 @@ func (b *backlog) page(ctx context.Context, p *pastReader, start uint64) (Histor
 	known, _ := b.opens.Load(start)
 	if m, _ := known.(Movement); p.account-openOf(m).Account < uint64(openOf(m).Count) {
 		return History{Movements: []Movement{m}}, nil
+	}
+	if page, kept := p.passed[start]; kept {
+		delete(p.passed, start)
+		p.passedBytes -= b.weigh(page.Movements)
+		return page, nil
 	}
 	if !p.planned {
 		p.stride = b.stride()
@@ -223,6 +247,7 @@ func (p *pastReader) next(ctx context.Context, b *backlog) (movements []Movement
 				p.marks = p.marks[:max(0, len(p.marks)-1)]
 			}
 		default: // If the page was planned, the node has cut it short.
+			b.pass(p, start, page)
 			p.marks, p.seeking = append(p.marks, *page.Next), !p.planned
 			if p.planned && p.overstays(here) { // A learner could cut each page to one movement.
 				here = p.moveOn(here)

@@ -17,6 +17,10 @@ const (
 	readHedgeDelay = 250 * time.Millisecond
 	// slowLineDelay takes its place while a long answer is coming down the line, which a copy would only slow. It doubles with each copy.
 	slowLineDelay = 5 * time.Second
+	// Once that has grown to longestSlowLine, the answer may be a learner's endless trickle.
+	longestSlowLine = 8 * slowLineDelay
+	// lineFiller is an answer that takes over readHedgeDelay at 8 Mbit/s.
+	lineFiller = 256 << 10
 	// handoverGrace is how long the nodes have to reach a membership that this process has heard of first. The feed takes some milliseconds.
 	handoverGrace = time.Second
 )
@@ -220,10 +224,11 @@ func race[T any](ctx context.Context, r *Reader, c course, read reading[T]) (non
 
 // runner is one attempt of a race.
 type runner struct {
-	node  *node
-	place int
-	again bool
-	hedge bool // the budget has paid for it
+	node    *node
+	place   int
+	again   bool
+	hedge   bool // the budget has paid for it,
+	weighed bool // and for its answer's true size
 }
 
 // field keeps the books of a race.
@@ -273,18 +278,40 @@ func (f *field) headStart() time.Duration {
 // mayHedge reports whether a race that is slow may ask another node now. One that has failed is asked again for nothing,
 // since no answer of its is on the way.
 func (f *field) mayHedge(r *Reader) bool {
-	if slices.ContainsFunc(f.running, func(a runner) bool { return a.node.frames.Receiving() || f.onTrial && f.started == 1 }) {
+	for i, a := range f.running {
+		if a.hedge && !a.weighed && a.node.frames.Receiving() {
+			f.running[i].weighed = true
+			r.budget.charge(a.node.frames.Arriving())
+		}
+	}
+	arriving := r.arriving(f.running)
+	if arriving || f.onTrial && f.started == 1 {
 		if time.Since(f.began) < f.patience {
 			return false
 		}
 		f.began, f.patience = time.Now(), 2*f.patience
 	}
-	if f.started == len(f.targets) {
+	switch size, backlog := r.readCosts(); {
+	case f.started == len(f.targets):
 		return true
+	case arriving && f.patience < longestSlowLine: // The answer is coming, so a copy only serves speed.
+		f.paid = r.budget.spare(size, backlog, time.Now())
+	default:
+		f.paid = r.budget.take(size, backlog, hedgeTrickle, time.Now())
 	}
-	size, backlog := r.readCosts()
-	f.paid = r.budget.take(size, backlog, hedgeTrickle, time.Now())
 	return f.paid
+}
+
+// arriving reports that a long answer is coming down a slow line. One that fills the line holds up the reads of other nodes too.
+func (r *Reader) arriving(running []runner) bool {
+	for _, value := range r.nodes.Range {
+		n := value.(*node)
+		asked := slices.ContainsFunc(running, func(a runner) bool { return a.node == n })
+		if n.frames.Receiving() && (asked || n.frames.Arriving() >= lineFiller) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteAnswer learns what a read costs, which is mostly its answer.
@@ -309,7 +336,7 @@ func (f *field) settles(r *Reader, a runner, err error) bool {
 	case !a.again:
 		f.failures = append(f.failures, err)
 	}
-	f.running = slices.DeleteFunc(f.running, func(other runner) bool { return other == a })
+	f.running = slices.DeleteFunc(f.running, func(other runner) bool { return other.place == a.place && other.again == a.again })
 	pruned := errors.Is(err, ErrPruned)
 	f.voterPruned = f.voterPruned || pruned && r.seated(a.node)
 	if !pruned && passing(err) || errors.Is(err, ErrUnproved) {

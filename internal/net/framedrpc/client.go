@@ -26,9 +26,14 @@ const (
 	// A response that takes longer than slowFrame to arrive shows that the line is full, for the next slowSpell.
 	slowFrame = 50 * time.Millisecond
 	slowSpell = time.Second
+	// A response of this size that nobody wants any more costs a full line more than a new connection does.
+	worthHangingUp = 256 << 10
 )
 
-var errSilent = errors.New("the connection went silent")
+var (
+	errSilent   = errors.New("the connection went silent")
+	errUnwanted = errors.New("the connection was closed, to be rid of a long answer")
+)
 
 // Transport is a [connect.Transport] for unary calls to one server. It is safe for concurrent use.
 type Transport struct {
@@ -69,7 +74,17 @@ func (t *Transport) Use(conn net.Conn) {
 // Receiving reports whether the line from the server is full: responses are arriving, and each takes its time.
 func (t *Transport) Receiving() bool {
 	l := t.link.Load()
-	return l != nil && l.ctx.Err() == nil && time.Since(l.opened) < time.Duration(l.fullUntil.Load())
+	return l != nil && l.ctx.Err() == nil && l.receiving()
+}
+
+func (l *link) receiving() bool { return time.Since(l.opened) < time.Duration(l.fullUntil.Load()) }
+
+// Arriving is the size of the response that is on its way in, or was last.
+func (t *Transport) Arriving() int {
+	if l := t.link.Load(); l != nil {
+		return int(l.arriving.Load())
+	}
+	return 0
 }
 
 // NewClientStream implements [connect.Transport].
@@ -169,6 +184,7 @@ type link struct {
 
 	opened    time.Time
 	fullUntil atomic.Int64 // as a time since opened
+	arriving  atomic.Int64
 
 	mu      sync.Mutex
 	lastTag uint64
@@ -201,7 +217,11 @@ func (l *link) call(ctx context.Context, procedure string, request []byte) (resp
 	case <-l.ctx.Done():
 		return response{}, context.Cause(l.ctx)
 	case <-ctx.Done():
-		if l.forget(tag) != nil {
+		switch {
+		case l.forget(tag) == nil:
+		case l.arriving.Load() >= worthHangingUp && l.receiving() && l.idle():
+			l.end(errUnwanted)
+		default:
 			go l.ping(tag) // or the call would keep its place at the server
 		}
 		return response{}, ctx.Err()
@@ -244,9 +264,12 @@ func (a *arrivals) Read(p []byte) (int, error) {
 func (l *link) read(conn net.Conn) error {
 	from := &arrivals{Conn: conn, link: l}
 	for in := bufio.NewReader(from); ; from.began = (time.Time{}) {
-		if _, err := in.Peek(1); err != nil {
+		header, err := in.Peek(frame.HeaderSize)
+		if err != nil {
 			return err
 		}
+		size, _ := frame.Size(header, maxResponse) // Read finds any error.
+		l.arriving.Store(int64(size))
 		from.began = time.Now()
 		raw, err := frame.Read(in, nil, maxResponse)
 		if err != nil {
