@@ -95,6 +95,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-slow-spell-that-stays](a-slow-spell-that-stays.md) | A slow spell that stays | |
 | [a-commands-way-in-and-out](a-commands-way-in-and-out.md) | A command's way from its client to the lane, and back | |
 | [one-budget-for-copies](one-budget-for-copies.md) | What a client may send twice, and why a long message is no silence | |
+| [a-crowd-comes-back](a-crowd-comes-back.md) | A crowd and a voter that returns, with [a warm heap not taken](a-crowd-comes-back.warm-heap.patch) | |
 | [crowds](crowds.md) | Crowds that connect, and crowds that lack time | |
 | [what-a-crowd-costs](what-a-crowd-costs.md) | What a crowd's command costs, and what limits the peak | |
 | [member-clients](member-clients.md) | Clients for Java, Python and Node | |

@@ -53,6 +53,22 @@ The client now keeps under way only 2.5 MiB of large commands, or three times wh
 | a voter never refuses a stream's second command; pongs and races wait longer behind large commands | 8.6 | 6.6 |
 | a new client's budget holds one large copy, and a spent one lets a hedge through every 8 s | 9.9 | 8.4 |
 
+With the kernel's queue replaced by the lab's, `large-commands.json` saved 33 commands a second, of the 35 that its three lanes can carry, with no change of term.
+
+### A slow line
+A follower at 1 Mbit/s read an account with ten memos of 1 MB, which take 84 s. One run each:
+
+| build | result |
+|---|---|
+| the budget alone | 6 of 11 lines after 230 s |
+| it keeps the pages that it passes on its way back | 8 lines after 230 s |
+| a hedge pays for its answer's true size, and a connection is closed if a long answer on it is no longer wanted | **all after 92 s,** with 11.4 MB read |
+
+Nobody knows an answer's size when the hedge leaves, and a cancelled call's 2 MB still came down the line. After 35 s a read is hedged whatever has been spent, since a learner could send an endless trickle.
+
+### The other languages
+The Java, Python and Node clients sent each refused payment again after 20 ms, for as long as the voter kept its credit. They have the same budget for commands, with one trickle and no window.
+
 ## What is left
 Each new client may waste its first large copy, so 32 that start together lose 2.5 s of such a link. They also judge a voter by pongs that wait in its queue.
 Under rules 5 a voter does not tell its peers, so only its own limits stretch.
