@@ -38,6 +38,9 @@ func (n *Node) prepareBranch() (err error) {
 		Args:    []string{"branch", "--connection", n.dir, "--data", filepath.Join(n.dir, "data"), "--listen", n.Address},
 		Crashed: func(err error) { c.Crashed(n, err) },
 	}
+	if len(c.Branches) >= herd { // They all wake at each state hash.
+		n.service.Idle, n.service.TimerSlack, n.service.Env = true, herdSlack, []string{"GOMAXPROCS=1"}
+	}
 	if c.Scenario.Branches.NoMemos {
 		n.service.Args = append(n.service.Args, "--no-memos")
 	}
