@@ -265,3 +265,19 @@ func TestTheWorkOfCatchingUpIsNoFaltering(t *testing.T) {
 		t.Errorf("seat %d leads, and the delay is %v", h.report(c).Leader, h.report(a).Delay)
 	}
 }
+
+// A lane waits for the links to the peers that are receiving, and a starved peer's link looks narrow.
+func TestALaneIsNotPacedByAPeerThatFaltersWhileTheOtherWillDo(t *testing.T) {
+	t.Parallel()
+	h := newHosts(t, false, 0, 0, 0.35)
+	h.measure(6 * time.Second)
+	for range 20 {
+		if h.measure(25 * ms); h.machines[a].core.Receiving() != [...]bool{b: true, c: false} {
+			t.Fatalf("the lane waits for %v", h.machines[a].core.Receiving())
+		}
+	}
+	h.machines[b].pausedUntil = h.now + time.Hour
+	if h.measure(time.Second); !h.machines[a].core.Receiving()[c] {
+		t.Error("the lane waits for no link, though only that peer is left")
+	}
+}
