@@ -36,13 +36,16 @@ That takes the loss of both other disks, which alone held the gap. Confirmed ent
 ## Figures
 One run each at 40,000 commands/s on twelve shared cores, so these are indications.
 
-| | before | after |
-|---|---|---|
-| the longest gap, ms | 9,596 | 2,123 |
-| commands saved in each second of the rest of a's absence | 0 | 36,000 to 53,000 |
+| | before | the bridge | and no hedges on a's return |
+|---|---|---|---|
+| the longest gap, ms | 9,596 | 2,171; 2,123 | 1,080 |
+| commands refused, of a million | 81 | 265,847; 212,157 | 201,356 |
 
-The bridge had 400,000 ids, and those 2.1 s were 0.3 s of c's running time. In the simulator the log stands for under 0.7 s.
-The clients of the later run met a log that went on at about their own rate, so its backlog did not shrink, and a fifth of the commands were refused. In the earlier one they waited, and were saved once a was back.
+The bridges had 110,000 to 320,000 ids, and 2 s are 0.3 s of c's running time. In the simulator the log stands for under 0.7 s.
+b and c then saved 35,000 to 55,000 commands a second. **More commands are refused than before.** That is about the clients' own rate, so their backlog did not shrink, and they shed load. While the log stood they had only waited.
+
+In one run the log stood for another second when a came back. That voter was near b and heard, so it shortened b's patience and let c hedge, though it was too far behind to answer. Those slots took four steps each on the starved host.
+A voter that is catching up now counts for neither. In the simulator, which charges nothing for work, that spares the hedges and no time. The third run had no such stall; its shorter gap at the kill is chance.
 
 The simulator crossed 387 bridges in 1,200 seeds made for that, with no failure.
 
