@@ -27,5 +27,32 @@ One run each of `quiet-herd.json` on eight cores of a shared machine.
 **So the herd settles after its start, and did not after a hold.** The voters kept changing the roster, which the learners were 40 s from reading, and so fed only half of the heads that those knew.
 Learners also asked for revocations at the old rate, as their relayed blocks were seconds ahead of their logs. Both were changed afterwards, and blocks are kept longer for repairs. Those changes have not run with 400.
 
+## A second round
+We counted every dial and message by its kind, and profiled the starved learners. They had about 12 ms of a processor a second, and needed most of that to do nothing.
+
+| cost | change |
+|---|---|
+| A learner that was cut off kept 28 dials waiting | [Six](bugs/herd-7.md) |
+| Each reader of a lagging learner dialled it again every 1.5 s | [It backs off](bugs/herd-12.md) |
+| The sealer sent its window again every 5 s | [Its back-off lasts](bugs/herd-10.md) |
+| Go's monitor thread took a fifth to a third of a learner | The lab gives a herd a timer slack of 5 ms. This is no change to the product. |
+| An idle learner had 55 timers a second | Eleven more of them share their wake-ups. |
+| Voters told each watcher of the log's growth 13 times a second | A voter sends 500 such messages a second in all. |
+| A block came every third of the time that the heads took, which kept their queues full | One comes for each time that they queue, and as seldom as every 750 ms. A simulated herd then caught up in 9 s, and not 18. |
+| A backlog's floor was 375 kB/s in `herd-one-machine` | It is 2.5 MB/s while the voters' latency allows. |
+
+Each cell is one run. `herd-one-machine` ran for 55 s on a quiet 32-core VM, and lacked the second, third and fifth changes. `quiet-herd` ran on eight cores of a shared machine.
+
+| | target | before | after |
+|---|---|---|---|
+| `herd-one-machine`: receipts' p99; after the release, ms | under 40 | 38.6; 53.3 | 37.4; 38.9 |
+| Its median and its last learner are current after | 10 s | 42; 48 s | **25; 27 s** |
+| `quiet-herd`: all are ready after | | 55 s | 15, 25 and 50 s |
+| All are current after | 30 s | not in 45 s | **57 s; not in 75 s; cut off** |
+
+"Before" already has the first change, without which the lab ran out of descriptors. **Both targets are missed.** In `herd-one-machine` the first entries of the backlog became readable 10 s after the release, and we did not find why.
+`quiet-herd` drew level once, and only after its load had ended. Its second run showed the resending, and the third ran out of time before it could show the cure.
+Stretching a learner's wait for the next block by the sealer's rest gained nothing in the simulation, and was not kept.
+
 ## Not done
 Every learner of a herd that is cut off for over 1.5 s still reports to every voter, and those calls complete together when it returns. To let only some report would weaken the roll call.

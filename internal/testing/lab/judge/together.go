@@ -57,11 +57,15 @@ func checkSwapsWhileHeld(f *record.Findings, timeline []scenario.Event, noneLost
 }
 
 func whyLate(swap record.Event) string {
+	tries := 1
+	for _, setback := range swap.Setbacks {
+		tries += setback.Tries
+	}
 	switch {
+	case swap.Index != nil:
+		return fmt.Sprintf("it was logged at index %d, and its command took %d tries", *swap.Index, tries)
 	case len(swap.Setbacks) > 0:
 		return swap.Setbacks[0].Reason
-	case swap.Index != nil:
-		return fmt.Sprintf("its first try succeeded, at index %d", *swap.Index)
 	}
 	return "no record shows a try"
 }
