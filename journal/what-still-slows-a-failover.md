@@ -8,7 +8,7 @@
 | first | 33.5 | 45.7 | 101.5 | 25, 29, 42 |
 | second | 33.3 | 44.2 | 71.4 | 28, 24, 26 |
 
-About 40% of the commands over 45 ms were in the three takeovers. Most others were sent while the voter that had been paused caught up, and fewer while the killed one did.
+Of the commands over 45 ms, 34 and 42% were in the three takeovers. Most others were sent while the voter that had been paused caught up, and fewer while the killed one did.
 **We did not find why a catch-up slows the other two.** The lab carries that copy in the process that carries all links, which is our guess. The run that was to show the stages met a restless host.
 The gap of 67 ms under a slow leader did not come back in these runs, or in three on shared cores. Its cause is still unknown.
 
