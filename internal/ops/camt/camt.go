@@ -143,12 +143,10 @@ func writeLine(w *bufio.Writer, name string, value any) error {
 	return cmp.Or(text.EncodeElement(value, xml.StartElement{Name: xml.Name{Local: name}}), w.WriteByte('\n'))
 }
 
-// Finish writes the whole document. toNow says that the statement was asked for with no end.
-func (s *Statement) Finish(out io.Writer, cluster verify.ClusterID, summary client.StatementSummary, toNow bool, now time.Time) error {
-	closed := s.last
-	if toNow {
-		closed = now
-	} else if !summary.UntilTime.IsZero() {
+// Finish writes the whole document. reached is a log time that the statement covers, or zero if its range or its movements alone must date it.
+func (s *Statement) Finish(out io.Writer, cluster verify.ClusterID, summary client.StatementSummary, reached, now time.Time) error {
+	closed := slices.MaxFunc([]time.Time{s.last, reached, summary.SinceTime}, time.Time.Compare)
+	if !summary.UntilTime.IsZero() {
 		closed = summary.UntilTime.Add(-time.Millisecond)
 	}
 	if closed.IsZero() {

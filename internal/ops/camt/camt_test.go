@@ -23,7 +23,7 @@ func TestADayIsDatedByItsOwnLastMomentAndNoTextIsLost(t *testing.T) {
 	testkit.Must(t, s.Add(client.Movement{Lined: true, Time: day, Step: ledger.Step{Command: ledger.Hold{}}}, "hold", ""))
 	testkit.Must(t, s.Add(client.Movement{Lined: true, Time: day, Step: ledger.Step{Command: paid, Change: -105}, Counterparty: new(uint64(8))}, "pay", strings.Repeat("é", maxLine)+"<&\x00"))
 	var out strings.Builder
-	testkit.Must(t, s.Finish(&out, verify.ClusterID{}, client.StatementSummary{SinceTime: day, UntilTime: day.AddDate(0, 0, 1), Opening: 100, Closing: -5}, false, day.AddDate(0, 1, 0)))
+	testkit.Must(t, s.Finish(&out, verify.ClusterID{}, client.StatementSummary{SinceTime: day, UntilTime: day.AddDate(0, 0, 1), Opening: 100, Closing: -5}, time.Time{}, day.AddDate(0, 1, 0)))
 	for _, want := range []string{
 		`OPBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">1.00</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-05<`,
 		`CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0.05</Amt><CdtDbtInd>DBIT</CdtDbtInd><Dt><Dt>2027-01-05<`,
@@ -36,23 +36,24 @@ func TestADayIsDatedByItsOwnLastMomentAndNoTextIsLost(t *testing.T) {
 }
 
 func TestWhatTheSchemaCannotHoldIsRefused(t *testing.T) {
+	now := time.Unix(1e9, 0)
 	for _, c := range []struct {
 		asset   ledger.Asset
 		closing int64
-		toNow   bool
+		reached time.Time
 		want    string
 	}{
-		{ledger.Asset{Code: "EURC", Defined: true}, 1, true, "three letters"},
-		{ledger.Asset{Code: "EUR"}, 1, true, "none on record"},
-		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 100, true, "0.00000100 is not rounded"},
-		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 1000, true, "<nil>"},
-		{ledger.Asset{Code: "JPY", Defined: true}, 1e18, true, "18 digits"},
-		{ledger.Asset{Code: "JPY", Defined: true}, 1, false, "needs a date"},
+		{ledger.Asset{Code: "EURC", Defined: true}, 1, now, "three letters"},
+		{ledger.Asset{Code: "EUR"}, 1, now, "none on record"},
+		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 100, now, "0.00000100 is not rounded"},
+		{ledger.Asset{Code: "BTC", Decimals: 8, Defined: true}, 1000, now, "<nil>"},
+		{ledger.Asset{Code: "JPY", Defined: true}, 1e18, now, "18 digits"},
+		{ledger.Asset{Code: "JPY", Defined: true}, 1, time.Time{}, "needs a date"},
 	} {
 		var out strings.Builder
 		s, err := New(7, c.asset, noIBAN)
 		if err == nil {
-			err = s.Finish(&out, verify.ClusterID{}, client.StatementSummary{Closing: c.closing}, c.toNow, time.Unix(1e9, 0))
+			err = s.Finish(&out, verify.ClusterID{}, client.StatementSummary{Closing: c.closing}, c.reached, now)
 			s.Close()
 		}
 		if !strings.Contains(fmt.Sprint(err), c.want) || err != nil && out.Len() > 0 {

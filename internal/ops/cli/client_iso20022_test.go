@@ -93,3 +93,20 @@ func TestAPainFileIsPaidOnceAndComesBackInACamtStatement(t *testing.T) {
 	}
 	s.want(1, "three letters", "statement", "1", "--camt")
 }
+
+func TestACamtStatementClaimsNoTimeThatItHasNotRead(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "10", "--issuing", "--asset", "EUR", "--decimals", "2")
+	left := s.Voters[0]
+	s.MustRun("statement", "10", "--node", left.Address) // It now has a state that proves the account.
+	s.Voters[1].Stop()
+	s.Voters[2].Stop()
+	var got struct {
+		From time.Time `xml:"BkToCstmrStmt>Stmt>FrToDt>FrDtTm"`
+		To   time.Time `xml:"BkToCstmrStmt>Stmt>FrToDt>ToDtTm"`
+	}
+	testkit.Must(t, xml.Unmarshal([]byte(s.MustRun("statement", "10", "--camt", "--node", left.Address, "--stale", "--unproved")), &got))
+	if stopped := time.UnixMilli(left.Status().GetLogTimeMs()); got.To.After(stopped) || got.To.Before(got.From) {
+		t.Errorf("the log stopped at %v, and the statement claims all from %v to %v", stopped, got.From, got.To)
+	}
+}

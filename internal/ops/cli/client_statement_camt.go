@@ -15,7 +15,7 @@ import (
 func (a *app) writeCamt(ctx context.Context, r *client.Reader, query client.StatementQuery, fresh client.Freshness, out io.Writer, ibans *bulkfile.IBANs) (summary client.StatementSummary, _ error) {
 	asking, cancel := a.deadline(ctx)
 	defer cancel()
-	asset, _, err := r.AssetOf(asking, query.Account, fresh)
+	asset, at, err := r.AssetOf(asking, query.Account, fresh)
 	if err != nil {
 		return summary, fmt.Errorf("read the asset of account %d: %w", query.Account, err)
 	}
@@ -28,5 +28,10 @@ func (a *app) writeCamt(ctx context.Context, r *client.Reader, query client.Stat
 	if err != nil {
 		return summary, err
 	}
-	return summary, statement.Finish(out, r.Trust().History().Cluster(), summary, query.Until == nil, time.Now())
+	// This machine's clock would claim payments that were booked while the statement was read, or that a stale node lacks.
+	var reached time.Time
+	if query.Until == nil && summary.Until >= at.Index {
+		reached = at.LogTime
+	}
+	return summary, statement.Finish(out, r.Trust().History().Cluster(), summary, reached, time.Now())
 }
