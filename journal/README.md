@@ -273,6 +273,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [testing-the-faster-path](testing-the-faster-path.md) | Trying to break tickets, named batches, the takeover in two trips and the learners' cheaper path | |
 | [newcomers](newcomers.md) | A model reads the concepts, follows the runbooks, and finds five changes by the code's map | |
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
+| [testing-gaps-runs-and-iso-files](testing-gaps-runs-and-iso-files.md) | Trying to break a voter with a gap, runs that last, and ISO 20022 files | |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
 | [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |
 | [fault-tests-of-version-6](fault-tests-of-version-6.md) | Each fault test that version 6 changed, and whether it is as strict | |

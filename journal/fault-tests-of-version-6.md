@@ -89,3 +89,19 @@ A model that wrote none of these changes read every test, oracle and planted bug
 | `TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite` | It awaited an alarm that needs a's and c's signatures on the learner's last certificate, which b sometimes signed. | Holds: the same losses and assertions. When b has signed it, that alarm does not come while b is silent, and no test has that case now. |
 | `TestAnEntryWhoseAttachmentIsLostIsKeptBeforeTheSwitchToo`, and the test of an owner's export | One finished the upgrade before its voters voted again. The other's column had become ambiguous. | Holds. No assertion changed. |
 | The checker's operator | It gave no resume where the runbook asks for one: [checker-resume](bugs/checker-resume.md). | Holds, by a second model's reading, since the first wrote it. It counts only a voter that is unproven, and a plain resume has all its earlier conditions. |
+
+## Gaps and lasting runs
+
+Another model, which wrote none of these either, read every change to a test, the checker and the simulator since 2218b159.
+
+| Test | Why it was wrong | Verdict on its replacement |
+|---|---|---|
+| `TestAJournalLeadsToAllThatItsVoterSigned` | A journal with a gap cannot lead past it alone. | Holds with no gap: the same seeds and demand, and it fails if a journal yields only its last tail. **Narrower** with one: the votes past it are demanded from the gap's end on. A journal that understates those fails `TestPromisesHoldWhileVotersVoteAheadOfTheirLogs`. |
+| `TestAnAuditFindsAFalseSearch` | It wanted the repeat refused, by a spent row that runs no longer leave. | **Narrower.** A false search that no voter stops now books its repeat, and only the audit shows it. The references' page says so. |
+| K15, `TestAnHonestOwnerMeetsNoWallOfDatedReferences` | An expected failure, now fixed. | Holds. The original passes unchanged. `TestNoBoundRefusesAReferenceAndNoAgeBooksItAgain` has more references under the same bounds, but no cluster; the checker's schedules with runs have that. |
+| `TestRandomSearchesNeverBookTwice`, and five other tests of forgetting | The ledger forgets only under `dated=0`, which they now set. | Holds. No assertion changed, and eight seeds were added. |
+| `TestAForgottenReferenceIsUnknownThoughItsTextIsUsedAgain` | A flood no longer makes the ledger forget the text. | Holds. It demands the exact refusal of that text, `too_old` of one that version 4 forgot, and the same balance. |
+| `TestAnAlarmComesBeforeAnOwnersReferencesAreRefused` | Version 6 refuses no dated reference. | Holds: the same case under version 5, and a new one for undated references. |
+| The checker's bounds, model and recorded listings | They had version 6 forget by default. | Holds, and the judge now also forbids a text twice under any dates. Only schedules that upgrade still meet spent texts, since only earlier versions make them. |
+| *Unlisted:* `TestAFirstComparisonFindsNoBacklogOfNotes` | The index that it looked into is gone. | **Narrower,** for speed alone: a comparison may wait for a stretch of 32,768 payments, and not 64. Its replacement also checks each answer against a model. |
+| *Unlisted:* the simulator's faults and commits; the tests of cut pages, attestations, salvage and weak hosts | Shared with new tests, or a call changed. | Holds. No limit, seed or assertion changed. |
