@@ -36,7 +36,7 @@ We counted every dial and message by its kind, and profiled the starved learners
 | Each reader of a lagging learner dialled it again every 1.5 s | [It backs off](bugs/herd-12.md) |
 | The sealer sent its window again every 5 s | [Its back-off lasts](bugs/herd-10.md) |
 | Go's monitor thread took a fifth to a third of a learner | The lab gives a herd a timer slack of 5 ms. This is no change to the product. |
-| An idle learner had 55 timers a second | Eleven more of them share their wake-ups. |
+| An idle learner had 55 timers a second | Fifteen more of them share their wake-ups. |
 | Voters told each watcher of the log's growth 13 times a second | A voter sends 500 such messages a second in all. |
 | A block came every third of the time that the heads took, which kept their queues full | One comes for each time that they queue, and as seldom as every 750 ms. A simulated herd then caught up in 9 s, and not 18. |
 | A backlog's floor was 375 kB/s in `herd-one-machine` | It is 2.5 MB/s while the voters' latency allows. |

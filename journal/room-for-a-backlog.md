@@ -35,7 +35,7 @@ Idle time was in the records: the median learner had 21%, and the three that had
 It says nothing in a container with a quota, or where all learners share a machine. Those are relieved as before.
 
 With 400 simulated learners at 70% of the costs, 94% were current in 5 s, and the median in 3. [On machines](four-hundred-learners.md) the median took 11.
-`TestAHerdOnWeakHostsCatchesUp` passes with its 160 learners. With 400 it fails its limit on staleness, at 1.1 s before and after, since over 1% of those hosts cannot follow the log.
+The two slow tests on weak hosts pass with their 160 learners, and fail with `-weak.learners 400`. One has a staleness of 1.1 s before and after, since over 1% of those hosts cannot follow the log. The other, at the full costs, has a median lag of 533 ms against 400.
 
 ## The budget and noise
 A backlog's budget fell to 30% of its floor whenever the sealer's latency doubled, and took 3 s to recover. At that level a hold of 1.3 s takes 7 s to make up.
