@@ -70,8 +70,8 @@ These are single runs of 24 s at 40,000 a second, with 12 clients and a learner,
 A further referenced run, with profiles and 14% withheld, began before its filters were built and had 23,366 refused.
 
 - **The target for p99 is missed there.** The largest part is the wait to be applied, 46 ms at p99 against 3. In the profile the ledger takes about 8 µs a referenced entry on the one applying goroutine, and probes take 3.5 µs a reference. The merge takes a core for 5 s.
-  The look-ups in memory are now fetched ahead by the search's prefixes, which the first pair lacks. Decoding and the two hashes could leave that goroutine next.
-- **Memory meets the target for each further reference, and not at its peak.** Filters take 3.41 bytes, as `BenchmarkSearch` measured with 166 million. With the window and the runs in memory that comes to about 3.8 at 500 million, which is extrapolated.
+  The look-ups in memory are now fetched ahead by the search's prefixes, which the first pair lacks. That took `BenchmarkRuns` from 4.3 to 3.2 µs, in one run of each side by side. Decoding and the two hashes could leave that goroutine next.
+- **Memory meets the target for each further reference, and not at its peak.** Filters take 3.41 bytes, as `BenchmarkSearch` measured with 166 million. The ledger itself takes 268 MB in `BenchmarkRuns`, against 375 before. Together that is 3.95 bytes at 500 million, which is extrapolated.
   The peak also holds a merge, a run that is being written and the collector's headroom. It was 5.3 to 7 bytes above plain transfers at 266 million, and would be 4.4 to 5.3 at 500 million.
 
 ## Tests
