@@ -267,6 +267,8 @@ type idleVoter struct{ api.Voter }
 func (idleVoter) Succeeding() bool { return false }
 func (idleVoter) OnFitness(func()) {}
 
+func (idleVoter) Fit() bool { return false }
+
 func TestALoneVoterKeepsItsBalancesUntilItIsAskedForItsLogsEnd(t *testing.T) {
 	for name, toEnd := range map[string]func(end uint64) read{
 		"certificate": func(uint64) read { return staleReads["certificate"] },

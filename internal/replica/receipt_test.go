@@ -35,6 +35,8 @@ func (answered) BackedUp(bool) bool { return false }
 func (answered) Succeeding() bool   { return false }
 func (answered) OnFitness(func())   {}
 
+func (answered) Fit() bool { return false }
+
 func TestNoReceiptIsGivenBetweenASnapshotAndTheNextCertificate(t *testing.T) {
 	w, objects := newWorld(t), newGated(t)
 	voters := prunedAndIdle(w, objects)
