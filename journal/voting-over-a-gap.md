@@ -49,6 +49,12 @@ A voter that is catching up now counts for neither. In the simulator, which char
 
 The simulator crossed 387 bridges in 1,200 seeds made for that, with no failure.
 
+## On separate machines
+With 400 learners, a was restored while the host of the newly seated b withheld 64% of its time. b crossed a bridge 0.8 s after a stopped, and b and c saved 5,000 to 30,000 commands/s for ten seconds, and then ever fewer.
+**The log still stood for 13 s,** from 21 s after the stop, when the gap had been filled. b used all the processor time that it got on under 2 MB/s of input, its syncs took 1.5 s, and its links fell silent, while c hedged 28 times.
+a was level 3 s into that, but its readmission needs b. We have no profile, so we do not know what b spent its time on. It looks like the [standstill on saturated cores](bugs/standstill-1.md).
+
 ## Not solved
+- `tally replace` seated that voter, which had kept up as a follower. It fell behind as soon as it had to vote.
 - Results and reads are confirmed only as far as the second voter has applied, so they stand until the gap is filled or the third voter is back.
 - A bridge crosses no change of membership.
