@@ -22,7 +22,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [the-switch](the-switch.md) | The rules of a running log change at one logged index. |
 | [simulator](simulator.md) | Decisions are pure, so a seeded simulator drives the code that ships. |
 
-[where-the-time-goes](where-the-time-goes.md) has the latest measurements at full size. The sections below list every file by subject.
+[four-hundred-learners](four-hundred-learners.md) has the latest measurements at full size. The sections below list every file by subject.
 
 ## Agreement
 
@@ -176,7 +176,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
-| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory | |
+| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory, and [the patch that measured it](references-that-last.measure.patch) | |
 | [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |
 | [settlement-cycles](settlement-cycles.md) | Netting a range of the log, proving it, and settling it once | |
 | [iso-20022](iso-20022.md) | Paying a pain.001 as lines of a batch, reading XML on many cores, and camt.053 | |
@@ -211,7 +211,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [where-the-milliseconds-go](where-the-milliseconds-go.md) | One command's stages on real packets, and the gains that were taken back | |
 | [what-a-learner-costs](what-a-learner-costs.md) | A learner's CPU, and the goroutine that applies | |
 | [a-cheaper-learner](a-cheaper-learner.md) | A learner's roofline and profile, and reading one's own write sooner | |
-| [what-an-entry-costs](what-an-entry-costs.md) | A whole profile of a learner, signing rows where blocks end, and what limits the peak | |
+| [what-an-entry-costs](what-an-entry-costs.md) | A whole profile of a learner, signing rows where blocks end, and what limits the peak, with [two](what-an-entry-costs.sprigs.patch) [patches](what-an-entry-costs.short-messages.patch) that lost | |
 | [what-a-voter-costs](what-a-voter-costs.md) | A voter's profile at 40,000 commands/s, with [the options that lost](what-a-voter-costs.lost.patch) | **In part replaced.** Results are now [endorsed on demand](a-calm-voters-tail.md). |
 | [a-calm-voters-tail](a-calm-voters-tail.md) | Where `steady`'s tail comes from, and endorsing results on demand, with [the options that lost](a-calm-voters-tail.lost.patch) | |
 | [kestrel-on-poor-links](kestrel-on-poor-links.md) | 8, 43 and 400 learners on VMs as they came, beside the last release | |
