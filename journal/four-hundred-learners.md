@@ -42,7 +42,9 @@ These are from 8 to 19 s, before any fault. Each voter also has 1,000 clients' c
 **In an outage the voters' work does grow.** At the first release voter c took 477 calls in a second. While the log stood it had 2,650 connections, since each learner is a witness to every voter, and looks for a source.
 
 ## The causes
-- **With 400, a starved voter was seated.** The spare's host withheld 64%. It took seat b, fell behind at once, and for 40 s could not vote. When a was stopped for its restore, only c was whole, and the log crawled or stood until 98 s.
+- **With 400, a starved voter was seated.** The spare's host withheld 64%. It had kept up as a follower, but voting costs nearly three times as much, so it fell behind as soon as it had seat b.
+  When a was stopped for its restore, the spare voted within 0.8 s, though it was 160,000 entries behind. With c it saved 10,000 to 30,000 commands a second for about 10 s, and then ever fewer.
+  The standstill of 13 s came once its gap was filled. It used all the two or so cores that it got, its syncs took 1.5 s and its links went silent. Voter a was soon level, but could not be readmitted without it. There is no profile of what used those cores.
   This is the third run in which one such host has decided the result. `tally replace` checks a spare's room only by the time that applying takes, and that let this one through.
 - **The second release says little of the feed.** Learners took in the backlog, but entries from 64 s on were readable only at about 102 s. We infer that they waited for a second voter to confirm the state, since clients waited 30 s for that too.
 - **With eight, the voters' hosts withheld 30 to 55% from 8 to 19 s.** The cluster saved about 34,000 commands a second from 4 s on, and began to refuse at 24 s.
