@@ -46,7 +46,9 @@ func TestALearnerSpeaksUpWithinHalfOfTheVotersWait(t *testing.T) {
 				}
 				return 0, errors.New("the voter is down")
 			}
-			go (&Memory{replica: &l}).KeepReporting(ctx, &http.Client{Transport: noNetwork{}}, asStranger, nil, func() int64 { return 0 })
+			go func() {
+				_ = (&Memory{replica: &l}).KeepReporting(ctx, &http.Client{Transport: noNetwork{}}, asStranger, nil, func() int64 { return 0 })
+			}()
 			time.Sleep(phase)
 			takeBlock()
 			stood := time.Now()
