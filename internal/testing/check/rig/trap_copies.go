@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"time"
 
@@ -79,10 +80,22 @@ func placeOf(id string, n *node) (at tracedisk.Place, repeats int) {
 	return at, repeats
 }
 
+// journaledTwice reports that a resent command is in two batches of a node's log. Only one of them is the entry, and rot in the other harms nothing.
+func journaledTwice(id string, n *node) bool {
+	copies, attachment := 0, regexp.MustCompile("(?:"+regexp.QuoteMeta(id)+"){2,}")
+	for _, content := range filesIn(filepath.Join(n.data(), "log")) {
+		copies += len(attachment.FindAllIndex(content, 2))
+	}
+	return copies > 1
+}
+
 // rotUnderCaches damages one entry on two voters' media. The third may be released only once both have mended it.
 func (s step) rotUnderCaches(Users) error {
 	v := s.shuffled(s.ofRole(false))
 	id, held, err := s.awaitEntryOn(v...)
+	for err == nil && (journaledTwice(id, v[1]) || journaledTwice(id, v[2])) {
+		id, held, err = s.awaitEntryOn(v...)
+	}
 	if err != nil {
 		return err
 	}
