@@ -67,3 +67,4 @@ The default showed two small bugs at once, standbys-1 and stages-1. The hunt's f
 | 1339597b | Failed in 2,444 s, of which the first 790 were on a busy host | One test under the race detector missed its own case: `TestANodeInTouchAnswersEveryReadAndNeverGoesBack` had left a learner unpruned. [Its set-up is mended](fault-tests-of-version-6.md). Every other lane passed: tests in 752 s, disk faults in 691, and the upgrade in 213 |
 | cd3ab0ec | Passed in 2,120 s, and landed | |
 | 7d4faa47, the lane of tests on 16 cores | Failed in 1,150 s | Three tests, none for a fault of the product: two missed their own case now and then, and one named a column that had become ambiguous. Earlier the hunt had found one of those, two outdated tests, and a learner that refused reads too soon |
+| 2218b159 | Passed in 1,881 s. It then failed in 2,383 s, and was refused | [ci-witness-1](bugs/ci-witness-1.md) and [ci-pages-1](bugs/ci-pages-1.md), both faults of the product |

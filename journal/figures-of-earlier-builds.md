@@ -408,3 +408,18 @@ These were last run at cb0ab09, once each, with `--voter-cores 5` on a VM that h
 
 A VM's one disk slows after 12 to 16 GiB of writes, so a long or fast run with all nodes on it measures that disk.
 An idle voter takes 6.2 to 6.5% of a core on a VM of its own, and 6.5 to 7.1% on a busy one.
+
+## A failover at 1b5a5aee
+Three runs on a 32-core VM, with data in memory.
+
+| | `failover` |
+|---|---|
+| processor time that the host withheld, % | **14.5, 14.1,** 0.1 |
+| a receipt, p50 | 39.1, 38.7, 31.5 |
+| a receipt, p99 | 90.4, 67.2, 45.9 |
+| that in a / b / c, in the run with the median p99 | 70 / 64 / 67 |
+| the longest gap between receipts | 59, 51, 67 |
+| commands refused | none |
+| reading one's own write, proved, p99 | 150, 95, 73 |
+| cores of the three voters | 5.7, 5.7, 6.7 |
+| cores of one learner | 0.95, 0.98, 0.96 |
