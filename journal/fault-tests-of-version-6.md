@@ -105,4 +105,4 @@ Another model, which wrote none of these either, read every change to a test, th
 | The checker's bounds, model and recorded listings | They had version 6 forget by default. | Holds, and the judge now also forbids a text twice under any dates. Only schedules that upgrade still meet spent texts, since only earlier versions make them. |
 | *Unlisted:* `TestAFirstComparisonFindsNoBacklogOfNotes` | The index that it looked into is gone. | **Narrower,** for speed alone: a comparison may wait for a stretch of 32,768 payments, and not 64. Its replacement also checks each answer against a model. |
 | *Unlisted:* the simulator's faults and commits; the tests of cut pages, attestations, salvage and weak hosts | Shared with new tests, or a call changed. | Holds. No limit, seed or assertion changed. |
-| The checker's trap `rot` | It could damage a spare copy of a resent command, which nothing mends ([ci-rot-1](bugs/ci-rot-1.md)). | It now draws another entry, with the same demand. Not yet checked by a second reader. |
+| The checker's trap `rot` | It could damage a spare copy of a resent command, which nothing mends ([ci-rot-1](bugs/ci-rot-1.md)). | Holds. It draws another entry, with the same demand, and still catches the planted bug that counts a voter's cache. |
