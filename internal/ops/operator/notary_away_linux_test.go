@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -215,7 +216,17 @@ func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(
 	each(slices.Concat([]*testcluster.Node{c.Voters[0], c.Voters[2]}, c.Notaries), (*testcluster.Node).Kill)
 	rollBack()
 	forget(t, c)
+	// Only b's first write may be held back, so a and c must make theirs before the learner shows them their loss.
+	c.Learners[0].Pause()
 	each(slices.DeleteFunc(slices.Clone(all), func(n *testcluster.Node) bool { return n == late }), start)
+	c.Await(func() error {
+		waitsFor := func(voter int) string { return c.Voters[voter].AwaitOwnAlarm("voter_unproven").GetDetail() }
+		if !strings.Contains(waitsFor(0), "c (unproven)") || !strings.Contains(waitsFor(2), "a (unproven)") {
+			return errors.New("a and c have not heard each other")
+		}
+		return nil
+	})
+	c.Learners[0].Resume()
 	c.Voters[2].AwaitOwnAlarm("two_voters_lost")
 	late.Start()
 	c.Voters[1].AwaitOwnAlarm("two_voters_lost")
