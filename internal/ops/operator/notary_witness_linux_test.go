@@ -16,6 +16,7 @@ import (
 	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -316,6 +317,10 @@ func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string, oth
 		})
 	}
 	each(old, (*testcluster.Node).Stop)
+	// A voter can tell that it has gone back only by its own signature. One certificate of the handover has a's or b's,
+	// but each notary may have learned one that lacks its own voter's.
+	learned := func(n *testcluster.Node) string { return filepath.Join(n.DataDir, "handovers.json") }
+	testkit.Must(t, os.WriteFile(learned(old[1]), logtest.Must(os.ReadFile(learned(old[0]))), 0o600))
 	each(slices.Concat(c.Voters, c.Notaries[2:3]), (*testcluster.Node).Kill)
 	for i, n := range old {
 		goBack[i]()
