@@ -106,3 +106,4 @@ Another model, which wrote none of these either, read every change to a test, th
 | *Unlisted:* `TestAFirstComparisonFindsNoBacklogOfNotes` | The index that it looked into is gone. | **Narrower,** for speed alone: a comparison may wait for a stretch of 32,768 payments, and not 64. Its replacement also checks each answer against a model. |
 | *Unlisted:* the simulator's faults and commits; the tests of cut pages, attestations, salvage and weak hosts | Shared with new tests, or a call changed. | Holds. No limit, seed or assertion changed. |
 | The checker's trap `rot` | It could damage a spare copy of a resent command, which nothing mends ([ci-rot-1](bugs/ci-rot-1.md)). | Holds. It draws another entry, with the same demand, and still catches the planted bug that counts a voter's cache. |
+| Two tests of restored voters, in [ci-10](bugs/ci-10.md) | Each made a demand that held only in one order of events. | **Narrower** in the other order: it no longer demands an alarm or a log line there, but still that nothing is saved. |

@@ -197,11 +197,10 @@ func TestAPowerCutAfterWhichAVoterHasAnotherAddressNeedsNoOperator(t *testing.T)
 	mustHold(t, c, moved, receipt)
 }
 
-// The first write of the last voter to start is one that its notary holds back, so that voter shows no key.
-func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(t *testing.T) {
-	t.Parallel()
+// restoreAllBehindALearner leaves the voters and their notaries stopped, on disks that are older than the learner's log.
+func restoreAllBehindALearner(t *testing.T) *testcluster.Cluster {
 	c := startNotarized(t, testcluster.Options{Learners: 1})
-	all, late := votersAndNotaries(c), c.Notaries[1]
+	all := votersAndNotaries(c)
 	rollBack := copyStoppedDisks(t, all)
 	each(all, start)
 	mustSave(t, c, "pay Alice", c.Learners...)
@@ -216,6 +215,24 @@ func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(
 	each(slices.Concat([]*testcluster.Node{c.Voters[0], c.Voters[2]}, c.Notaries), (*testcluster.Node).Kill)
 	rollBack()
 	forget(t, c)
+	return c
+}
+
+func TestAResumeNamesTheSuccessorThoughALearnerSpeaksBeforeEveryFirstWrite(t *testing.T) {
+	t.Parallel()
+	c := restoreAllBehindALearner(t)
+	each(c.Voters, start)
+	each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
+	each(c.Notaries, start)
+	mustStayStopped(t, c)
+	c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed", "successor")
+}
+
+// The first write of the last voter to start is one that its notary holds back, so that voter shows no key.
+func TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite(t *testing.T) {
+	t.Parallel()
+	c := restoreAllBehindALearner(t)
+	all, late := votersAndNotaries(c), c.Notaries[1]
 	// Only b's first write may be held back, so a and c must make theirs before the learner shows them their loss.
 	c.Learners[0].Pause()
 	each(slices.DeleteFunc(slices.Clone(all), func(n *testcluster.Node) bool { return n == late }), start)

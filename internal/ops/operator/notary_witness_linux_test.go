@@ -16,7 +16,6 @@ import (
 	"tally/internal/credentials/pki"
 	"tally/internal/net/transport"
 	testkit "tally/internal/testing/kit"
-	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/verify"
 )
@@ -306,21 +305,23 @@ func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string, oth
 	epoch := mustSave(t, c, "pay Alice").Certificate.Epoch
 	first, err := verify.NewHistory(c.Genesis)
 	testkit.Must(t, err)
-	for _, n := range old {
+	signedByItsVoter := false
+	for seat, n := range old {
 		n.Start()
 		c.Await(func() error {
 			_, history, err := enrol.AskMemberships(c.Context(), nil, n.Address, first)
 			if err == nil && history.Membership().Epoch < epoch {
 				return errors.New(n.Name + " has not heard of the new keys")
+			} else if err == nil {
+				for _, h := range history.Handovers() {
+					own := func(s verify.Signature) bool { return int(s.Seat) == seat }
+					signedByItsVoter = signedByItsVoter || h.Certificate.Epoch == epoch-1 && slices.ContainsFunc(h.Certificate.Signatures[:], own)
+				}
 			}
 			return err
 		})
 	}
 	each(old, (*testcluster.Node).Stop)
-	// A voter can tell that it has gone back only by its own signature. One certificate of the handover has a's or b's,
-	// but each notary may have learned one that lacks its own voter's.
-	learned := func(n *testcluster.Node) string { return filepath.Join(n.DataDir, "handovers.json") }
-	testkit.Must(t, os.WriteFile(learned(old[1]), logtest.Must(os.ReadFile(learned(old[0]))), 0o600))
 	each(slices.Concat(c.Voters, c.Notaries[2:3]), (*testcluster.Node).Kill)
 	for i, n := range old {
 		goBack[i]()
@@ -332,7 +333,16 @@ func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string, oth
 		appoint(t, two[i], n)
 		n.Address = direct
 	}
-	mustBeFoundOut(t, c, two, old[0], func() { each(two, start) }, otherSigns...)
+	// A voter can tell that it has gone back only by its own signature. Without one it looks merely behind, and must still save nothing.
+	if !signedByItsVoter {
+		t.Log("each notary has learned the handover without its own voter's signature")
+		otherSigns = append(otherSigns, "out of touch")
+	}
+	mustBeFoundOut(t, c, two, old[0], func() {
+		if each(two, start); !signedByItsVoter {
+			mustStayStopped(t, c)
+		}
+	}, otherSigns...)
 }
 
 func TestANotaryProvesToTwoRevokedVotersThatTheirEpochIsOver(t *testing.T) {
