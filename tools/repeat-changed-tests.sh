@@ -8,6 +8,7 @@ cd "$(dirname "$0")/.."
 since=${1:?give the commit to compare with} runs=${2:-3} processors=${3:-2}
 work=$(mktemp -d -p /dev/shm)
 trap 'rm -rf "$work"' EXIT
+overlay=$(tools/race-overlay.sh "$work")
 
 changed_tests() {
   git diff --no-renames --unified=100000 "$since" -- "$1" | awk '
@@ -25,12 +26,14 @@ done < <(git diff --no-renames --name-only --diff-filter=d "$since" -- '*_test.g
 
 # repeat takes each job that no other set of processors has taken.
 repeat() {
-  local package race job
+  local package race job flags
   for race in true false; do
+    flags=()
+    if $race; then flags=(-race -overlay "$overlay"); fi
     for package in "${!patterns[@]}"; do
       job=$work/${package//\//-}-race=$race
       mkdir "$job.taken" 2>/dev/null || continue
-      TMPDIR=$work taskset -c "$1" go -C "$package" test -tags slow -race="$race" -count "$runs" -timeout 60m \
+      TMPDIR=$work taskset -c "$1" go -C "$package" test -tags slow "${flags[@]}" -count "$runs" -timeout 60m \
         -run "^(${patterns[$package]#|})\$" . >"$job.log" 2>&1 || touch "$work/failed"
       flock "$work" sed "\$s/\$/ (race=$race)/" "$job.log"
     done
