@@ -271,7 +271,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [testing-approvals-and-cycles](testing-approvals-and-cycles.md) | Trying approvals, cycles and old clusters' upgrades, and whether their changed tests are as strict | |
 | [testing-the-manual](testing-the-manual.md) | Following the manual as a newcomer | |
 | [testing-the-faster-path](testing-the-faster-path.md) | Trying to break tickets, named batches, the takeover in two trips and the learners' cheaper path | |
-| [newcomers](newcomers.md) | A model reads the concepts, follows the runbooks, and finds five changes by the code's map | |
+| [newcomers](newcomers.md) | Two models each read the concepts, follow the runbooks, and find five changes by the code's map | |
 | [testing-the-surroundings](testing-the-surroundings.md) | Trying to break the surroundings | **In part left out** of [the merge](the-merge.md). |
 | [testing-gaps-runs-and-iso-files](testing-gaps-runs-and-iso-files.md) | Trying to break a voter with a gap, runs that last, and ISO 20022 files | |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |

@@ -22,12 +22,12 @@ A model that wrote none of the arguments tried each at 211efd00, by reasoning al
 
 | argument | attempt | verdict |
 |---|---|---|
-| A voter lies | A third signature would break the brief's two of three. | Stands |
+| A voter lies | A third signature would break the requirement that two of three voters can save. | Stands |
 | Two keys are stolen | With keys that evolve, a thief could forge nothing from before the theft. | Stands for later entries. The row is wider. |
 | Both signers' disks lie | The third voter or a learner may hold the certified entry. | Stands if nobody else has it. The row is wider. |
 | `tally resume` on restored disks; two regions restored; every copy gone | None found | Stand |
 | A voter's memory snapshot with no sound notary | A round trip before each vote would stop some forks by messages under way. | Stands where no witness is in reach. The rest is a cost against P8. |
-| A learner's memory snapshot; revoked-2 | The brief lets a learner refuse, so one could have a barrier before every read. | Stand only by Tally's own promise to serve when cut off. The brief asks for P3, and not for that. |
+| A learner's memory snapshot; revoked-2 | The requirements let a learner refuse, so one could have a barrier before every read. | Stand only by Tally's own promise to serve when cut off. The requirements ask for P3, and not for that. |
 | Log time needs two right clocks | Notaries and learners have clocks too. And log time could advance at a bounded rate until an operator confirms a leap, while commands go on. | **Refuted** for the leap, which is the known issue `inventory-38` |
 | Two references, owners or amounts | One reference with two amounts is refused already. Equal payments by two owners could be stopped for a waiver, as one owner's are. | Stands for two references. The row is wider. |
 | No reference and a new id; a waiver | None found | Stand |
@@ -50,7 +50,7 @@ Another model, which wrote none of these, tried them at 9ce79f52. It ran only wh
 
 | argument | attempt | verdict |
 |---|---|---|
-| [inventory-28](bugs/inventory-28.md): the run without a loss must go on | That run has a voter and two notaries away, and the brief does not ask it to go on. After two notaries were silent together, wait for the third seat or an operator's word. Replace two notaries only with all three voters, which is all that is promised. A fix that costs availability is to be kept. | **Refuted** for the expected failure, whose notaries restart. |
+| [inventory-28](bugs/inventory-28.md): the run without a loss must go on | That run has a voter and two notaries away, and nothing requires it to go on. After two notaries were silent together, wait for the third seat or an operator's word. Replace two notaries only with all three voters, which is all that is promised. A fix that costs availability is to be kept. | **Refuted** for the expected failure, whose notaries restart. |
 | The same, where nothing shows the outage | None found, if the notaries were paused with their clocks, and the snapshots are of that very moment. The other run is then one voter's loss, which must go on. | Stands for that case alone |
 | The same, with disks | Run, with the third voter wiped. If its notary was down or reset, neither run went on. If it was up, only the true one did. Each fork was tried once, and each true run three times. | **Not shown.** In these runs the two differ wherever one goes on. |
 | The same, where the old notary has heard, and says so late | Run: with only the questions for handovers delayed by 4 s, the log forked 3 times of 3. The notary could put the later epoch in the answers that each vote waits for. | No limit, and none was claimed. It needs no revocation. |

@@ -87,7 +87,7 @@ The tests of these were not seen to fail without their fixes: the first port of 
 Of the list above, lectors-1 to 3, doorkeepers-1 to 4, badges-4 and tipstaffs-1 and 2 have since held, with their triggers met. The first, third and fifth leads became castellans-3, 5 and 2, and the seventh is mended.
 No new tester has tried the mend of proofers-1. The fork of doubters-1 had only its finder's script. The triggers of tails-1 and last-alarm-1 were met only in part, and K22's tester found the build before its fix as quick.
 
-Never tested: real snapshots of a running machine's memory, hundreds of learners or the full load under faults on this round's code, NFS and Podman.
+Never tested: real snapshots of a running machine's memory, hundreds of learners or the full load under faults on the fixed code, NFS and Podman.
 One lead was not followed: on saturated cores, all three voters' calls to their notaries timed out for three minutes, perhaps through the recorder's own proxy.
 
 ## Testers of 755a68b5, and of the fixes after it

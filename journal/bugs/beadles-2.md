@@ -1,6 +1,6 @@
 # beadles-2: `fence` as root left a mark that the node could not open
 
-**Found by** a model tester that tried this round's fixes, on real processes. No release has it.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes. No release has it.
 
 **How it showed.** On a rebooted survivor with a damaged log, `join` then failed with permission denied.
 

@@ -1,6 +1,6 @@
 # factors-1: a half-paid batch with references such as `417.0` could not be finished
 
-**Found by** a model tester that tried this round's fixes, on real processes. No release has it.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes. No release has it.
 
 **How it showed.** After the upgrade that spelling was refused, and `417` counted as a changed line.
 

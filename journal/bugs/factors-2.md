@@ -1,6 +1,6 @@
 # factors-2: a quoted memo of two lines was refused as ditto marks
 
-**Found by** a model tester that tried this round's fixes, on real processes. No release has it.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes. No release has it.
 
 **How it showed.** Under `type,memo,from,to,amount`, both halves of one sound row passed for rows.
 

@@ -1,6 +1,6 @@
 # factors-5: a comma in an ignored cell still moved the amount
 
-**Found by** a model tester that tried this round's fixes, on real processes.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes.
 
 **How it showed.** Before the amount and an empty memo, `12,50` hours paid 50, a deduction of `-1,350` paid 350, and `Smith, John` paid the hours.
 

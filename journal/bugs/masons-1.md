@@ -1,6 +1,6 @@
 # masons-1: the room kept for snapshots stopped the log for good
 
-**Found by** a model tester that tried this round's fixes, on real processes. The fix of [strain-5](strain-5.md) brought it, and no release has it.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes. The fix of [strain-5](strain-5.md) brought it, and no release has it.
 
 **How it showed.** All three voters stood under `disk_full` with 23 MiB free and a healthy archive.
 

@@ -1,6 +1,6 @@
 # masons-3: a survivor's damage still kept entries from a successor, in three ways
 
-**Found by** a model tester that tried this round's fixes, on real processes.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes.
 
 **How it showed.** On a short log the successor never started. With damage after the last checkpoint, `found` exited 0 without a later payment that the survivor had signed. And it refused though the archive had the entry.
 

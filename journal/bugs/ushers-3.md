@@ -1,6 +1,6 @@
 # ushers-3: `follow` gave up after 10 s at a learner that was a little behind
 
-**Found by** a model tester that tried this round's fixes, on real processes. No release has it.
+**Found by** a model tester that tried the fixes made since e0dc65d7, on real processes. No release has it.
 
 **How it showed.** With only that learner in reach, it exited 3 where it should wait for a minute.
 
