@@ -16,7 +16,9 @@ A model's review also found `$12.50` paying euros, and a guarded reference payin
 
 Waiving the past also waived `417` against `000417`, which the notes had caught. So version 6 refuses a number with other zeros whatever it pays.
 
-The price is a promise: a bill that was paid with no reference is paid again if a file gives it one. The sender still knows the very file, and then advises `tally batch unpaid`.
+At b9b2d736 the model clerk told 20,000 fresh stories, and none paid a bill twice or wrongly: `go test ./internal/ops/bulk -run TestACarelessClerkPaysEachBillOnce -timeout 14m -args -story 76000000 -stories 20000`.
+
+The price of requiring references is a promise: a bill that was paid with no reference is paid again if a file gives it one. The sender still knows the very file, and then advises `tally batch unpaid`.
 
 ## Made references
 | A reference from | Fails when |
