@@ -16,7 +16,7 @@ func TestTheLogSaysWhoAskedForASwap(t *testing.T) {
 	c := testcluster.Start(t, testcluster.Options{})
 	newcomer := candidate(c, "b2")
 	c.Node("b").Kill()
-	c.MustRun("replace", "b", "--with", newcomer.Address, "--notary", c.Notaries[1].Address) // b may not have logged its notary yet.
+	c.MustRun("replace", "b", "--with", newcomer.Address)
 	admin := c.Client("admin")
 	end, asked := logtest.Must(admin.Barrier(t.Context())).MinIndex, false
 	for batch, err := range admin.Tail(t.Context(), client.TailQuery{Until: &end}) {

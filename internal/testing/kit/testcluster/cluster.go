@@ -101,16 +101,14 @@ type Cluster struct {
 	begun      verify.ClusterID // the newest cluster whose first start has had its operator
 }
 
-// Start makes a cluster, starts its nodes and waits until all are ready.
+// Start makes a cluster, starts its nodes and waits as [Cluster.AwaitFounded] does.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
 	c := New(t, options)
 	for _, n := range slices.Concat(c.Voters, c.Learners) {
 		n.Start()
 	}
-	for _, n := range c.nodes {
-		n.AwaitReady()
-	}
+	c.AwaitFounded()
 	return c
 }
 
