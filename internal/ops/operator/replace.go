@@ -63,7 +63,7 @@ func (a *approach) over(lag time.Duration, now time.Time) bool {
 	return lag <= level || now.Sub(a.at) >= stalled
 }
 
-// Replace lets the candidate catch up, swaps it in, and waits until it votes and both staying voters hold
+// Replace lets the candidate catch up, swaps it in, and waits until it votes, the log lists its notary, and both staying voters hold
 // the change. From then on the outgoing voter's disk is not needed, but for KeepDisk. After any failure it is safe to run again.
 func (o *Operator) Replace(ctx context.Context, r Replacement) (Replaced, error) {
 	var view swapView
@@ -388,6 +388,10 @@ func (o *Operator) prepareSwap(ctx context.Context, staying []Node, swap *tallyv
 func (v swapView) settled() error {
 	if !v.done() || v.holder.State != Voting {
 		return fmt.Errorf("%w: %s does not vote yet: %s", ErrUnreachable, v.candidate.GetName(), v.candidate.GetNotReady())
+	}
+	// Until then only the newcomer's disk names its notary, and whoever replaced it in turn would find none for the seat.
+	if v.holder.notary() != nil && v.holder.Status.GetNotaries()[v.holder.Name] == "" {
+		return fmt.Errorf("%w: the log does not list the notary of %s yet", ErrUnreachable, v.holder.Name)
 	}
 	for _, voter := range v.staying {
 		if voter.State != Voting || newestMembership(voter.Status).GetEpoch() < v.result().Epoch {
