@@ -99,6 +99,7 @@ type Cluster struct {
 
 	unattended bool
 	begun      verify.ClusterID // the newest cluster whose first start has had its operator
+	attended   chan struct{}    // closed once that operator has finished
 }
 
 // Start makes a cluster, starts its nodes and waits as [Cluster.AwaitFounded] does.

@@ -16,8 +16,12 @@ func (c *Cluster) AwaitFounded() {
 	for _, n := range slices.Concat(c.Voters, c.Notaries, c.Learners) {
 		n.AwaitReady()
 	}
+	c.awaitAttendance()
 	c.Await(func() error { return c.checkFounded(c.Voters[0].Status()) })
-	size := c.Voters[0].Status().GetVerifiedIndex()
+	var size uint64
+	for _, n := range c.Voters {
+		size = max(size, n.Status().GetVerifiedIndex())
+	}
 	for _, n := range slices.Concat(c.Voters, c.Learners) {
 		c.Await(func() error {
 			if verified := n.Status().GetVerifiedIndex(); verified < size {

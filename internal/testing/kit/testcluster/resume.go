@@ -46,6 +46,7 @@ func (c *Cluster) attendFirstStart() {
 	c.begun = c.Genesis.ID()
 	_, admin := c.Party(site.Admin)
 	o, done := operator.New(admin.Transport(nil), admin.Genesis, nil, nil), make(chan struct{})
+	c.attended = done
 	ctx, stop := context.WithCancel(c.t.Context())
 	c.t.Cleanup(func() {
 		stop()
@@ -59,4 +60,17 @@ func (c *Cluster) attendFirstStart() {
 			c.t.Errorf("the first start: %v", err)
 		}
 	}()
+}
+
+// awaitAttendance waits for the operator of a first start, who would otherwise go on to judge, or resume, what the test does next.
+func (c *Cluster) awaitAttendance() {
+	c.t.Helper()
+	if c.attended == nil {
+		return
+	}
+	select {
+	case <-c.attended:
+	case <-c.Context().Done():
+		c.t.Fatal("the resume of the first start does not end")
+	}
 }
