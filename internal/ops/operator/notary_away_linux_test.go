@@ -218,12 +218,17 @@ func restoreAllBehindALearner(t *testing.T) *testcluster.Cluster {
 	return c
 }
 
-func TestAResumeNamesTheSuccessorThoughALearnerSpeaksBeforeEveryFirstWrite(t *testing.T) {
+// Each of a and c first runs alone until the learner has shown it its loss, so its notary holds back the first write of its next run.
+func TestAResumeNamesTheSuccessorThoughTwoRestoredVotersAreSilentFromTheStart(t *testing.T) {
 	t.Parallel()
 	c := restoreAllBehindALearner(t)
-	each(c.Voters, start)
-	each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
 	each(c.Notaries, start)
+	for _, n := range []*testcluster.Node{c.Voters[0], c.Voters[2]} {
+		n.Start()
+		awaitNotaryProblem(c, n, "out of touch")
+		n.Kill()
+	}
+	each(c.Voters, start)
 	mustStayStopped(t, c)
 	c.MustFail(exitVetoed, resume("--no-witnesses"), "nothing was resumed", "successor")
 }
