@@ -101,10 +101,7 @@ func (a *accidents) resumeIfAsked(cause string) {
 			a.note("  and a resume")
 			out = a.Run(resume("--no-witnesses", "--old-host-off")...)
 		}
-		if out.Code != 0 {
-			return fmt.Errorf("%+v", out)
-		}
-		return nil
+		return checkHealthy(out)
 	})
 }
 

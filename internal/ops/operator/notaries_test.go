@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,15 @@ func mustStayStopped(t *testing.T, c *testcluster.Cluster) {
 	}
 }
 
+// checkHealthy fails unless tally status has passed, or has only the alarms about speed that any busy host raises.
+func checkHealthy(status testcluster.Output) error {
+	count := func(code string) int { return strings.Count(status.Stdout, "\nALARM "+code) }
+	if slow := count("commands_slow") + count("voter_slow_disk_"); status.Code == 0 || status.Code == exitUnhealthy && slow > 0 && slow == count("") {
+		return nil
+	}
+	return fmt.Errorf("%+v", status)
+}
+
 func spareNotary(c *testcluster.Cluster, name string) *testcluster.Node {
 	n := c.AddNode(name, pki.Notary)
 	n.Start()
@@ -68,9 +78,13 @@ func mustUse(t *testing.T, voter, notary *testcluster.Node) {
 func TestWithNotariesAPowerCutNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{Learners: 1})
-	if out := c.MustRun("status"); !strings.Contains(out, "notary of b") {
-		t.Errorf("the status lacks the notaries:\n%s", out)
-	}
+	c.Await(func() error {
+		out := c.Run("status")
+		if !strings.Contains(out.Stdout, "notary of b") {
+			t.Fatalf("the status lacks the notaries: %+v", out)
+		}
+		return checkHealthy(out)
+	})
 	load := c.StartLoad()
 	for _, nodes := range [][]*testcluster.Node{append(votersAndNotaries(c), c.Learners...), c.Voters[1:], c.Notaries} {
 		cutPower(t, nodes)

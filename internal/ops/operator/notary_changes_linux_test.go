@@ -62,11 +62,11 @@ func TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne(t *testin
 	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
 	b, notary := c.Voters[1], spareNotary(c, "b-notary")
 	c.MustRun("notary", "replace", "b", "--with", notary.Address)
-	epoch := func() uint64 {
-		memberships := c.Voters[0].Status().GetMemberships()
+	epoch := func(n *testcluster.Node) uint64 {
+		memberships := n.Status().GetMemberships()
 		return memberships[len(memberships)-1].GetEpoch()
 	}
-	before := epoch()
+	before := epoch(b) // The command has not waited for the others.
 	b.Kill()
 	notary.Kill()
 	for range 3 { // Each start is a race with its peers.
@@ -75,7 +75,7 @@ func TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne(t *testin
 		b.AwaitOwnAlarm("notary_unreachable")
 		b.Kill()
 	}
-	if now := epoch(); now != before {
+	if now := epoch(c.Voters[0]); now > before {
 		t.Errorf("the epoch went from %d to %d, so a key with no notary was listed", before, now)
 	}
 	notary.Start()

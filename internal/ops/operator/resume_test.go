@@ -146,7 +146,7 @@ func TestAPowerCutWaitsForTheOperatorAndLosesNothing(t *testing.T) {
 	mustHold(t, c, learner, receipt)
 
 	learner.Stop()
-	c.MustFail(exitVetoed, resume("--timeout", "3s"), "0 of 1 learners", "--no-witnesses")
+	c.AwaitFailure(exitVetoed, resume("--timeout", "3s"), "0 of 1 learners", "--no-witnesses")
 	learner.Start() // It cannot pass its barrier, and is a witness all the same.
 	c.MustRun(resume()...)
 	mustSave(t, c, "pay Bob")
@@ -185,7 +185,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 		testkit.Must(t, errors.Join(os.Rename(mount, filepath.Join(t.TempDir(), "volume")), os.Mkdir(mount, 0o700)))
 		each(c.Voters, start)
 		each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("voter_unproven") })
-		c.MustFail(exitVetoed, resume("--no-witnesses", "--timeout", "5s"), "--without-archive")
+		c.AwaitFailure(exitVetoed, resume("--no-witnesses", "--timeout", "5s"), "--without-archive")
 		c.MustRun(resume("--no-witnesses", "--without-archive", "--dry-run")...)
 	})
 	t.Run("the operator's folder", func(t *testing.T) {
@@ -360,7 +360,7 @@ func TestResumeNamesTheVoterThatIsMissing(t *testing.T) {
 	c := testcluster.New(t, testcluster.Options{NoNotaries: true, Unattended: true})
 	each(c.Voters[:2], start)
 	c.AwaitAlarm("", "resume_needed")
-	c.MustFail(exitUnavailable, resume("--timeout", "3s"), "--without c")
+	c.AwaitFailure(exitUnavailable, resume("--timeout", "3s"), "--without c")
 	c.MustFail(1, resume("--without", "z"), `no seat "z"`)
 	c.MustRun(resume("--without", "c")...)
 	c.Voters[2].Start()
