@@ -4,10 +4,12 @@ package operator_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"tally/internal/api/gen/tallyv1"
 	"tally/internal/testing/kit/testcluster"
 	"tally/internal/testing/knownbugs"
 )
@@ -38,4 +40,24 @@ func TestALearnerThatMissedOnlyAMomentBetweenTwoStandstillsIsAWitness(t *testing
 	c.Learners[0].Resume()
 	each(c.Voters, start)
 	mustTakeTheWord(t, c)
+}
+
+// A restored notary holds back a write that records a loss, and a voter sends nothing before its first write.
+// A restart makes that write the first, as a witness does by chance if it speaks early enough.
+func TestTwoVotersThatKnowOfTheirLossBeforeTheirFirstWriteSaySo(t *testing.T) {
+	c := restoreAllBehindALearner(t)
+	two := []*testcluster.Node{c.Voters[0], c.Voters[2]}
+	heldBack := func(n *testcluster.Node) { awaitAlarmSaying(c, n, "notary_unreachable", "out of touch") }
+	each(c.Notaries, start)
+	each(two, func(n *testcluster.Node) { n.Start(); heldBack(n); n.Kill() })
+	each(two, start)
+	each(two, heldBack)
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(100 * time.Millisecond) {
+		for _, n := range two {
+			if slices.ContainsFunc(n.Status().GetAlarms(), func(a *tallyv1.Alarm) bool { return a.GetCode() == "two_voters_lost" }) {
+				return
+			}
+		}
+	}
+	knownbugs.Show(t, "neither says that two voters are lost: %v", two[0].Status().GetAlarms())
 }

@@ -1,0 +1,48 @@
+//go:build knownbugs
+
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"tally/internal/consensus"
+	"tally/internal/testing/knownbugs"
+	"tally/verify"
+)
+
+// A successor drops only the votes that lose. If two survivors' differ and neither loses, it leaves the choice to the operator.
+func TestASuccessorKeepsTheCertifiedOneOfTwoSurvivorsVotes(t *testing.T) {
+	for seed := range uint64(400) {
+		w := newWorld(seed, nil)
+		w.faults = Sitting
+		w.setUp()
+		var disputed []verify.Tail
+		w.every(4*ms, func() bool {
+			disputed = append(disputed, w.disputedVotes()...)
+			return true
+		})
+		w.runUntil(faultsFor, nil)
+		if i := slices.IndexFunc(disputed, func(tail verify.Tail) bool { return slices.Contains(w.truth.certified, tail) }); i >= 0 {
+			knownbugs.Show(t, "seed %d: slot %d of term %d was certified, and two files do not say with whose vote", seed, disputed[i].Slot, disputed[i].Term)
+			return
+		}
+	}
+}
+
+// disputedVotes are those at which two journals part now, while neither loses to the other.
+func (w *world) disputedVotes() (disputed []verify.Tail) {
+	var journals []consensus.Votes
+	for _, m := range w.machines {
+		_, u := w.fence(m)
+		journals = append(journals, u.Votes)
+	}
+	for _, one := range journals {
+		for _, other := range journals {
+			if at := parting(one, other); at >= 0 && !one.Lose(other) && !other.Lose(one) {
+				disputed = append(disputed, one.Tails[at])
+			}
+		}
+	}
+	return disputed
+}
