@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -23,28 +24,28 @@ import (
 )
 
 // ledgerPoster posts plain JSON to a voter's LedgerService, with a new id in the place of ID.
+// As any caller must, it sends a command again under the same id while the voter is unavailable.
 func ledgerPoster(t *testing.T, c *testcluster.Cluster) func(method, body string) string {
 	credentials := issue(t, c, "poster", pki.Client)
 	web := transport.New(transport.Config{Credentials: credentials, Cluster: c.Genesis.ID().String(), Dial: c.Dial()}).HTTPClient()
 	t.Cleanup(web.CloseIdleConnections)
-	return func(method, body string) string {
+	return func(method, body string) (answer string) {
 		t.Helper()
 		body = strings.Replace(body, "ID", `"id": "`+client.NewID().String()+`"`, 1)
-		request, err := http.NewRequestWithContext(c.Context(), http.MethodPost, "https://"+c.Voters[0].Address+"/tally.v1.LedgerService/"+method, strings.NewReader(body))
-		if err != nil {
-			t.Fatal(err)
-		}
-		request.Header.Set("Content-Type", "application/json")
-		response, err := web.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer response.Body.Close()
-		answer, err := io.ReadAll(response.Body)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return string(answer)
+		c.Await(func() error {
+			request := logtest.Must(http.NewRequestWithContext(c.Context(), http.MethodPost, "https://"+c.Voters[0].Address+"/tally.v1.LedgerService/"+method, strings.NewReader(body)))
+			request.Header.Set("Content-Type", "application/json")
+			response, err := web.Do(request)
+			testkit.Must(t, err)
+			defer response.Body.Close()
+			raw, err := io.ReadAll(response.Body)
+			testkit.Must(t, err)
+			if answer = string(raw); response.StatusCode == http.StatusServiceUnavailable && strings.Contains(body, `"id"`) {
+				return errors.New(answer)
+			}
+			return nil
+		})
+		return answer
 	}
 }
 
@@ -212,7 +213,9 @@ func TestAReadAtTheVoterThatGaveTheReceiptSeesTheCommand(t *testing.T) {
 	c.MustRun("open", "1", "--issuing", "--owner", "poster")
 	c.MustRun("open", "2", "--owner", "poster")
 	for paid := 1; paid <= 20; paid++ {
-		post("Transfer", `{ID, "from": 1, "to": 2, "amount": 1}`)
+		if receipt := post("Transfer", `{ID, "from": 1, "to": 2, "amount": 1}`); !strings.Contains(receipt, `"ok"`) {
+			t.Fatalf("payment %d: %s", paid, receipt)
+		}
 		if answer := strings.ReplaceAll(post("GetBalance", `{"account": 2}`), " ", ""); !strings.Contains(answer, fmt.Sprintf(`"balance":"%d"`, paid)) {
 			t.Fatalf("after %d payments: %s", paid, answer)
 		}
