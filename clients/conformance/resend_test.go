@@ -147,12 +147,16 @@ func TestVotersThatRefuseWithoutCuttingTheirCreditGetFewCopies(t *testing.T) {
 		began := time.Now()
 		voters.tell(func(m proto.Message) error {
 			if m, ok := m.(*tallyv1.SubmitStreamResponse); ok && len(m.GetOutcomes()) > 0 && refusals.Load() < 4*payments {
+				var copies int64
 				for i, o := range m.GetOutcomes() {
 					m.Outcomes[i] = &tallyv1.Outcome{Sequence: o.GetSequence(), Expected: o.GetExpected(), Refusal: tallyv1.Refusal_REFUSAL_FULL}
+					if !o.GetExpected() { // On a detour a voter also answers for commands of which it was sent only the hash.
+						copies++
+					}
 				}
 				m.JointProof, m.Confirmations = nil, nil
 				// Each payment may go three times, and then about 37 copies a second.
-				if count := refusals.Add(int64(len(m.GetOutcomes()))); float64(count) > 3*payments+10+40*time.Since(began).Seconds() {
+				if count := refusals.Add(copies); float64(count) > 3*payments+10+40*time.Since(began).Seconds() {
 					t.Errorf("%d copies of %d payments came in %v", count, payments, time.Since(began))
 				}
 			}
