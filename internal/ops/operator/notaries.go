@@ -184,19 +184,31 @@ func (n Node) calls(address string) bool {
 }
 
 // OrphanedNotaries returns the addresses that the log lists only for voters which have lost their seats, and at which nobody answers.
-// It returns none unless all three voters say which notaries they use.
-func (o *Operator) OrphanedNotaries(ctx context.Context) (addresses []string) {
+// If there may be any, it fails, for now, unless all three voters say which notaries they use.
+func (o *Operator) OrphanedNotaries(ctx context.Context) ([]string, error) {
 	cluster, _ := o.SurveyVoters(ctx) // It then has no voters.
+	addresses, err := cluster.unusedNotaries()
+	if err != nil {
+		return nil, err
+	}
+	answers := o.crawl(ctx, addresses, func(*tallyv1.NodeStatus) []string { return nil })
+	maps.DeleteFunc(answers, func(_ string, a answer) bool { return a.status != nil || ctx.Err() != nil })
+	return slices.Sorted(maps.Keys(answers)), nil
+}
+
+func (c *Cluster) unusedNotaries() (addresses []string, _ error) {
 	var used []string
-	for _, voter := range cluster.Voters {
-		if voter.Status == nil {
-			return nil
-		}
+	for _, voter := range c.Voters {
 		listed := voter.Status.GetNotaries()
-		used = append(used, listed[voter.Name], voter.notary().GetAddress(), voter.notary().GetNextAddress())
+		for _, seated := range c.Voters {
+			used = append(used, listed[seated.Name])
+		}
+		used = append(used, voter.notary().GetAddress(), voter.notary().GetNextAddress())
 		addresses = slices.AppendSeq(addresses, maps.Values(listed))
 	}
-	answers := o.crawl(ctx, slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(used, address) }), func(*tallyv1.NodeStatus) []string { return nil })
-	maps.DeleteFunc(answers, func(_ string, a answer) bool { return a.status != nil || ctx.Err() != nil })
-	return slices.Sorted(maps.Keys(answers))
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return slices.Contains(used, address) })
+	if silent := slices.IndexFunc(c.Voters, func(n Node) bool { return n.Status == nil }); silent >= 0 && len(addresses) > 0 {
+		return nil, fmt.Errorf("%w from voter %s, which may have taken one of those notaries", ErrUnreachable, c.Voters[silent].Name)
+	}
+	return addresses, nil
 }

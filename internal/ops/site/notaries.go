@@ -68,7 +68,11 @@ func isNotary(issued pki.Issued) bool { return slices.Equal(issued.Roles, pki.No
 // RevokeOrphanedNotaries revokes and names those that were lost with their voters. A successor's founding cannot tell them from survivors,
 // which may yet prove a revocation to it.
 func (s *Site) RevokeOrphanedNotaries(ctx context.Context, cluster *operator.Operator) (names []string, _ error) {
-	addresses := cluster.OrphanedNotaries(ctx)
+	var addresses []string
+	_ = awaitHalf(ctx, func(ctx context.Context) (err error) { // If a voter stays silent, none is revoked.
+		addresses, err = cluster.OrphanedNotaries(ctx)
+		return err
+	})
 	for _, issued := range s.authority.Latest() {
 		if !isNotary(issued) || !slices.Contains(addresses, s.addressOf(issued.Name)) {
 			continue
