@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"tally/internal/base/alarm"
 	"tally/internal/net/transport"
@@ -21,6 +22,7 @@ import (
 )
 
 // twoVoters gives one that has replayed the books, and one that has started from a snapshot of their end.
+// Call it under a simulated clock, since a search gives up on a read that takes some milliseconds.
 func twoVoters(t *testing.T) (b *referencestest.Books, whole, wiped *Keeper) {
 	b, logger := referencestest.New(), slog.New(slog.DiscardHandler)
 	trust := verify.NewTrust(logtest.New("bank").History())
@@ -49,45 +51,49 @@ func (k *Keeper) alarms(t *testing.T) (codes string) {
 
 func TestAVoterThatLacksRunsRefusesOnlyWhatTheyBearOn(t *testing.T) {
 	t.Parallel()
-	b, whole, wiped := twoVoters(t)
-	plain := verify.Entry{Kind: verify.KindCommand, Submitter: "ann", Command: ledger.Transfer{From: 1, To: 2, Amount: 3}.Encode()}
-	entries := []verify.Entry{referencestest.Note("ann", 0), referencestest.Note("ann", 999), referencestest.Note("bob", 0), plain}
-	batch := logtest.Must(verify.NewRun(entries...)).Bytes()
-	if _, refused := wiped.Search(batch); len(refused) != 4 || refused[0] == nil || refused[1] == nil || errors.Join(refused[2:]...) != nil || wiped.alarms(t) != "runs_missing" {
-		t.Errorf("the wiped voter refused %v, with the alarms %q", refused, wiped.alarms(t))
-	}
-	search, refused := whole.Search(batch)
-	if refused != nil || whole.alarms(t) != "" {
-		t.Errorf("the other refused %v, with the alarms %q", refused, whole.alarms(t))
-	}
-	b.Append(verify.Entry{Kind: verify.KindSearch, Command: search})
-	b.Append(verify.Entry{Kind: verify.KindCheckpoint}) // A voter's own entries share its batches.
-	for i, want := range []ledger.Code{ledger.Duplicate, ledger.OK, ledger.OK} {
-		if got := logtest.Must(ledger.ParseResult(b.Append(entries[i]))).Code; got != want {
-			t.Errorf("command %d is %v, want %v", i, got, want)
+	synctest.Test(t, func(t *testing.T) {
+		b, whole, wiped := twoVoters(t)
+		plain := verify.Entry{Kind: verify.KindCommand, Submitter: "ann", Command: ledger.Transfer{From: 1, To: 2, Amount: 3}.Encode()}
+		entries := []verify.Entry{referencestest.Note("ann", 0), referencestest.Note("ann", 999), referencestest.Note("bob", 0), plain}
+		batch := logtest.Must(verify.NewRun(entries...)).Bytes()
+		if _, refused := wiped.Search(batch); len(refused) != 4 || refused[0] == nil || refused[1] == nil || errors.Join(refused[2:]...) != nil || wiped.alarms(t) != "runs_missing" {
+			t.Errorf("the wiped voter refused %v, with the alarms %q", refused, wiped.alarms(t))
 		}
-	}
-	if search, refused := wiped.Search(plain.Append(nil)); search != nil || refused != nil {
-		t.Errorf("a batch with no reference got the search %x, and the refusals %v", search, refused)
-	}
+		search, refused := whole.Search(batch)
+		if refused != nil || whole.alarms(t) != "" {
+			t.Errorf("the other refused %v, with the alarms %q", refused, whole.alarms(t))
+		}
+		b.Append(verify.Entry{Kind: verify.KindSearch, Command: search})
+		b.Append(verify.Entry{Kind: verify.KindCheckpoint}) // A voter's own entries share its batches.
+		for i, want := range []ledger.Code{ledger.Duplicate, ledger.OK, ledger.OK} {
+			if got := logtest.Must(ledger.ParseResult(b.Append(entries[i]))).Code; got != want {
+				t.Errorf("command %d is %v, want %v", i, got, want)
+			}
+		}
+		if search, refused := wiped.Search(plain.Append(nil)); search != nil || refused != nil {
+			t.Errorf("a batch with no reference got the search %x, and the refusals %v", search, refused)
+		}
+	})
 }
 
 func TestTheSecondVoterRefutesASearchThatMissesAReference(t *testing.T) {
 	t.Parallel()
-	_, whole, wiped := twoVoters(t)
-	sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
-	var s references.Search
-	testkit.Must(t, s.Parse(sound))
-	s.Found = nil
-	if whole.Refutes("b", sound) || wiped.Refutes("b", sound) || whole.alarms(t) != "" {
-		t.Error("a true search was refuted")
-	}
-	if !whole.Refutes("b", s.Append(nil)) || whole.alarms(t) != "search_refuted" {
-		t.Error("a false search has passed")
-	}
-	if blame := whole.settleDispute(t.Context()); !strings.Contains(blame.Error(), "has not said which") {
-		t.Errorf("with no third voter's word, the alarm says: %v", blame)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		_, whole, wiped := twoVoters(t)
+		sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
+		var s references.Search
+		testkit.Must(t, s.Parse(sound))
+		s.Found = nil
+		if whole.Refutes("b", sound) || wiped.Refutes("b", sound) || whole.alarms(t) != "" {
+			t.Error("a true search was refuted")
+		}
+		if !whole.Refutes("b", s.Append(nil)) || whole.alarms(t) != "search_refuted" {
+			t.Error("a false search has passed")
+		}
+		if blame := whole.settleDispute(t.Context()); !strings.Contains(blame.Error(), "has not said which") {
+			t.Errorf("with no third voter's word, the alarm says: %v", blame)
+		}
+	})
 }
 
 func TestTheAlarmComesLongBeforeTheRunsFillAHost(t *testing.T) {
@@ -141,39 +147,43 @@ func TestTheAlarmFollowsAStepInTheLoadWhileRunsAreKeptForGood(t *testing.T) {
 
 func TestAFalseSearchThatAWipedVoterHadToPassIsFoundOutOnceItHasTheRuns(t *testing.T) {
 	t.Parallel()
-	for _, honest := range []bool{true, false} {
-		b, whole, wiped := twoVoters(t)
-		sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
-		var s references.Search
-		if testkit.Must(t, s.Parse(sound)); !honest {
-			s.Found = nil
-		}
-		if wiped.Refutes("b", s.Append(nil)) {
-			t.Fatal("a voter with no runs has refuted a search")
-		}
-		for _, run := range b.Catalog().Runs {
+	synctest.Test(t, func(t *testing.T) {
+		for _, honest := range []bool{true, false} {
+			b, whole, wiped := twoVoters(t)
+			sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
+			var s references.Search
+			if testkit.Must(t, s.Parse(sound)); !honest {
+				s.Found = nil
+			}
+			if wiped.Refutes("b", s.Append(nil)) {
+				t.Fatal("a voter with no runs has refuted a search")
+			}
+			for _, run := range b.Catalog().Runs {
+				wiped.checkAgain(t.Context(), b.Catalog())
+				testkit.Must(t, wiped.folder.Save(runs.IDOf(run), logtest.Must(whole.folder.Read(t.Context(), runs.IDOf(run), copyRate))))
+				wiped.index(t.Context(), b.Catalog())
+			}
 			wiped.checkAgain(t.Context(), b.Catalog())
-			testkit.Must(t, wiped.folder.Save(runs.IDOf(run), logtest.Must(whole.folder.Read(t.Context(), runs.IDOf(run), copyRate))))
-			wiped.index(t.Context(), b.Catalog())
+			if alarms := wiped.alarms(t); (alarms == "search_refuted") == honest || len(wiped.unchecked.take()) > 0 {
+				t.Errorf("of a search that was true (%v), the alarms are %q, or it still waits", honest, alarms)
+			}
 		}
-		wiped.checkAgain(t.Context(), b.Catalog())
-		if alarms := wiped.alarms(t); (alarms == "search_refuted") == honest || len(wiped.unchecked.take()) > 0 {
-			t.Errorf("of a search that was true (%v), the alarms are %q, or it still waits", honest, alarms)
-		}
-	}
+	})
 }
 
 func TestAVoterWithNoMemoryForItsFiltersGoesOnWithoutThem(t *testing.T) {
 	t.Parallel()
-	b, whole, _ := twoVoters(t)
-	settings := whole.cfg
-	settings.Memory = 500 // enough for one of the two runs
-	small := logtest.Must(New(settings))
-	small.index(t.Context(), b.Catalog())
-	_, refused := small.Search(logtest.Must(verify.NewRun(referencestest.Note("ann", 999), referencestest.Note("bob", 0))).Bytes())
-	if missing := small.missing(b.Catalog()); len(refused) != 2 || refused[0] == nil || refused[1] != nil || missing == nil || !strings.Contains(missing.Error(), "from 2 on") {
-		t.Errorf("it refused %v, and says: %v", refused, missing)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		b, whole, _ := twoVoters(t)
+		settings := whole.cfg
+		settings.Memory = 500 // enough for one of the two runs
+		small := logtest.Must(New(settings))
+		small.index(t.Context(), b.Catalog())
+		_, refused := small.Search(logtest.Must(verify.NewRun(referencestest.Note("ann", 999), referencestest.Note("bob", 0))).Bytes())
+		if missing := small.missing(b.Catalog()); len(refused) != 2 || refused[0] == nil || refused[1] != nil || missing == nil || !strings.Contains(missing.Error(), "from 2 on") {
+			t.Errorf("it refused %v, and says: %v", refused, missing)
+		}
+	})
 }
 
 func TestNoNewRunTakesTheLastRoomFromTheLog(t *testing.T) {
