@@ -55,6 +55,6 @@ With 400 learners, a was restored while the host of the newly seated b withheld 
 a was level 3 s into that, but its readmission needs b. We have no profile, so we do not know what b spent its time on. It looks like the [standstill on saturated cores](bugs/standstill-1.md).
 
 ## Not solved
-- `tally replace` seated that voter, which had kept up as a follower. It fell behind as soon as it had to vote.
+- `tally replace` seated that voter, which had kept up as a follower. It fell behind as soon as it had to vote. [It now counts a spare's cores](a-spare-without-cores.md).
 - Results and reads are confirmed only as far as the second voter has applied, so they stand until the gap is filled or the third voter is back.
 - A bridge crosses no change of membership.

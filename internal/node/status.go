@@ -38,6 +38,9 @@ func (n *node) status() *tallyv1.NodeStatus {
 		voting := n.voter.Status()
 		s.Voter = voterStatus(voting, n.voter.Links(), n.store.Whole())
 		s.Voter.Notary, s.Voter.Recent = n.notary.status(voting), n.recentLatency()
+		if cores := n.cores.Load(); cores != nil {
+			s.Voter.CoresUsed, s.Voter.CoresAvailable = cores.Used, cores.Available
+		}
 		stagepb.Write(s.GetVoter(), n.stages.Read())
 	}
 	mendText(s.ProtoReflect())

@@ -96,6 +96,8 @@ func (m sink) voter(v *tallyv1.VoterStatus) {
 	m.gauge("voter_held_up_seconds", "The mean time by which its host has held it up of late.", v.GetHeldUpMs()/1000)
 	m.gauge("voter_faltering", "1 while that is far more than another voter's.", flag(v.GetFaltering()))
 	m.gauge("voter_apply_load", "The share of the time that applying the log has lately needed.", v.GetApplyLoad())
+	m.gauge("voter_cores_used", "The cores that the process has lately used.", v.GetCoresUsed())
+	m.gauge("voter_cores_available", "The cores that it could use, after its limits and what its host withholds.", v.GetCoresAvailable())
 	m.gauge("voter_backlog_bytes", "Commands taken and not yet answered.", float64(v.GetBacklogBytes()))
 	m.counter("voter_certificates_total", "Certificates made.", float64(v.GetCertificates()))
 	m.counter("voter_hedges_total", "Times that this voter proposed in the leader's place.", float64(v.GetHedges()))

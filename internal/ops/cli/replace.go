@@ -20,6 +20,9 @@ func (a *app) replaceCommand() *cobra.Command {
 then takes the seat. The outgoing voter may be dead, but both others must be voting. Clients and learners
 follow by themselves. If this command is interrupted, run it again.
 
+A candidate with too little processor time to vote at the present rate is refused, unless the outgoing voter
+is down or no better.
+
 In a cluster with notaries, a candidate that has none takes over the outgoing voter's, unless --notary names another.`,
 		Example: `  tally credentials issue b2 --role voter --address lyon.example:7400 --dir bank
   tally voter --config bank/nodes/b2      # on the new machine

@@ -230,7 +230,7 @@ func (v swapView) checkCandidate() error {
 	return nil
 }
 
-// catchUp waits until the candidate is close behind the voters.
+// catchUp waits until the candidate is close behind the voters. One with too few cores is refused meanwhile, since it may never be.
 func (l *looker) catchUp(ctx context.Context) error {
 	var done headway
 	moved := time.Now()
@@ -241,7 +241,7 @@ func (l *looker) catchUp(ctx context.Context) error {
 		if done.note(v.candidate) {
 			moved = time.Now()
 		}
-		return v.caughtUp(r.stateHash)
+		return cmp.Or(v.hasCores(), v.caughtUp(r.stateHash))
 	})
 	return Await(ctx, func() error {
 		err := check(ctx)
@@ -287,20 +287,6 @@ func (v swapView) caughtUp(stateHash uint64) error {
 	// A build of the second release reports no state.
 	if own := v.candidate.GetState(); own != nil && own.GetStateHashIndex() < stateHash {
 		return fmt.Errorf("%w: %s has yet to compare its state with the voters' hash at index %d; read its log", ErrUnreachable, v.candidate.GetName(), stateHash)
-	}
-	return nil
-}
-
-// hasRoom fails for a candidate that only just keeps up, since a seat's work would put it behind, and leave the log to the other two.
-// Even that is better than a seat whose holder does not vote, or than one as slow.
-func (v swapView) hasRoom() error {
-	own, busiest := v.candidate.GetVoter().GetApplyLoad(), 0.0
-	for _, voter := range v.cluster.Voters {
-		busiest = max(busiest, voter.Status.GetVoter().GetApplyLoad())
-	}
-	if v.holder.State == Voting && own > max(0.5, 1.5*busiest) {
-		return fmt.Errorf("%w: refused, since %s only just keeps up: applying the log takes %.0f%% of its time, and %.0f%% of the busiest voter's; give it a faster or calmer host, or wait for a lighter load",
-			ErrUnreachable, v.candidate.GetName(), 100*own, 100*busiest)
 	}
 	return nil
 }

@@ -118,9 +118,13 @@ type VoterStatus struct {
 	// That is far more than another voter's, so the cluster works round it.
 	Faltering bool `protobuf:"varint,41,opt,name=faltering,proto3" json:"faltering,omitempty"`
 	// The share of the time that it has lately needed to apply the log. Near 1 it only just keeps up.
-	ApplyLoad     float64 `protobuf:"fixed64,42,opt,name=apply_load,json=applyLoad,proto3" json:"apply_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApplyLoad float64 `protobuf:"fixed64,42,opt,name=apply_load,json=applyLoad,proto3" json:"apply_load,omitempty"`
+	// The cores that its process has lately used. This and the next are zero in its first seconds.
+	CoresUsed float64 `protobuf:"fixed64,43,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
+	// The cores that it could use, after its limits and the share that a virtual machine's host withholds.
+	CoresAvailable float64 `protobuf:"fixed64,44,opt,name=cores_available,json=coresAvailable,proto3" json:"cores_available,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterStatus) Reset() {
@@ -296,6 +300,20 @@ func (x *VoterStatus) GetFaltering() bool {
 func (x *VoterStatus) GetApplyLoad() float64 {
 	if x != nil {
 		return x.ApplyLoad
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetCoresUsed() float64 {
+	if x != nil {
+		return x.CoresUsed
+	}
+	return 0
+}
+
+func (x *VoterStatus) GetCoresAvailable() float64 {
+	if x != nil {
+		return x.CoresAvailable
 	}
 	return 0
 }
@@ -658,7 +676,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\xc7\x05\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\x8f\x06\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -684,7 +702,10 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"held_up_ms\x18( \x01(\x01R\bheldUpMs\x12\x1c\n" +
 	"\tfaltering\x18) \x01(\bR\tfaltering\x12\x1d\n" +
 	"\n" +
-	"apply_load\x18* \x01(\x01R\tapplyLoad\"\xa6\x01\n" +
+	"apply_load\x18* \x01(\x01R\tapplyLoad\x12\x1d\n" +
+	"\n" +
+	"cores_used\x18+ \x01(\x01R\tcoresUsed\x12'\n" +
+	"\x0fcores_available\x18, \x01(\x01R\x0ecoresAvailable\"\xa6\x01\n" +
 	"\rRecentLatency\x12\x15\n" +
 	"\x06p99_ms\x18\x01 \x01(\x01R\x05p99Ms\x12#\n" +
 	"\rlargest_stage\x18\x02 \x01(\tR\flargestStage\x12/\n" +

@@ -73,7 +73,9 @@ func members(sc *scenario.Scenario) []Member {
 			regions = scenario.Regions[:]
 		}
 		for _, region := range regions {
-			all = append(all, Member{Name: fmt.Sprintf("spare-%d", len(all)-2), Role: Spare, Region: region, Event: i})
+			for range max(sc.Spares, 1) {
+				all = append(all, Member{Name: fmt.Sprintf("spare-%d", len(all)-2), Role: Spare, Region: region, Event: i})
+			}
 		}
 	}
 	for i := range sc.AllLearners() {

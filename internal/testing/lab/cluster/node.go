@@ -34,6 +34,7 @@ type Node struct {
 	owner    config.Party // of a branch
 	disk     tracedisk.Control
 	crashed  atomic.Bool
+	cores    atomic.Pointer[float64]
 
 	folder    sync.Mutex // held by whatever changes the data folder or the disk
 	lies      int        // the events that make it lie now

@@ -2,12 +2,15 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/widejson"
+	"tally/internal/ops/operator"
 	"tally/internal/ops/site"
 	"tally/internal/testing/lab/process"
 	"tally/internal/testing/lab/scenario"
@@ -37,6 +40,9 @@ func (n *Node) Restore(ctx context.Context, backup string) error {
 	return n.disk.Reset()
 }
 
+// ErrUnfit says that a spare was refused for its host, so an operator would not try it again.
+var ErrUnfit = errors.New("is unfit")
+
 // TakeSeat runs "tally replace" for a spare, and returns the index of the membership entry.
 func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, error) {
 	output, err := n.cluster.operate(ctx, "replace", string(seat), "--with", n.Address,
@@ -44,6 +50,9 @@ func (n *Node) TakeSeat(ctx context.Context, seat scenario.Region) (uint64, erro
 	if err != nil {
 		if index, retired := n.retiredSeating(ctx); retired {
 			return index, nil
+		}
+		if strings.Contains(err.Error(), operator.TooFewCores) {
+			return 0, fmt.Errorf("%s %w: %w", n.Name, ErrUnfit, err)
 		}
 		return 0, err
 	}

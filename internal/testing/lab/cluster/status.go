@@ -36,9 +36,13 @@ func (n *Node) Status(ctx context.Context) (*tallyv1.NodeStatus, error) {
 	status, err := n.cluster.operator.Status(ctx, n.Address)
 	if err == nil {
 		n.cluster.learn(status)
+		n.cores.Store(new(status.GetVoter().GetCoresAvailable()))
 	}
 	return status, err
 }
+
+// Cores is how many a voter or spare last said that it could use, or zero.
+func (n *Node) Cores() float64 { return *cmp.Or(n.cores.Load(), new(0.0)) }
 
 // Serving fails unless the node has verified size entries and does its job: a seat's holder votes,
 // a spare waits to be seated, and a learner answers reads.

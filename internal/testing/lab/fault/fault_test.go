@@ -2,7 +2,9 @@ package fault
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,5 +82,20 @@ func TestAnEventKeepsWhyItsCommandWasRefused(t *testing.T) {
 	got := Merge([]record.Event{{}, *e.record}).Setbacks
 	if err != nil || len(got) != 2 || got[0].Tries != 2 || got[0].Reason != "c is 900 ms behind" || got[1].Reason != "no quorum" {
 		t.Errorf("got %+v and %v", got, err)
+	}
+}
+
+func TestAnUnfitSpareIsTriedOnceAndTheNextTakesTheSeat(t *testing.T) {
+	unfit := fmt.Errorf("it %w", cluster.ErrUnfit)
+	spares := []*cluster.Node{{Member: cluster.Member{Name: "x"}}, {Member: cluster.Member{Name: "y"}}}
+	for want, answers := range map[string][]error{"x": {nil}, "xyy": {unfit, errors.New("no quorum"), nil}, "xy": {unfit, unfit}} {
+		p, e, tried := &player{start: time.Now(), say: t.Logf}, &play{record: new(record.Event)}, ""
+		seated, err := p.offer(t.Context(), e, spares, func(spare *cluster.Node) (uint64, error) {
+			tried += spare.Name
+			return 7, answers[len(tried)-1]
+		})
+		if tried != want || !errors.Is(err, answers[len(answers)-1]) || !strings.HasSuffix(want, seated.Name) || (err == nil) != (e.record.Index != nil) {
+			t.Errorf("it tried %q and not %q, and ended with %s, %v and %+v", tried, want, seated.Name, err, e.record)
+		}
 	}
 }

@@ -1,7 +1,9 @@
 package fault
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -40,9 +42,10 @@ func (s *shaken) list() map[scenario.Region]int {
 // mostSetbacks bounds an event's record. Later ones are counted with the last.
 const mostSetbacks = 8
 
-// insist runs an operator's command until it succeeds, and notes why each try failed.
+// insist runs an operator's command until it succeeds or finds its spare unfit, and notes why each try failed.
 func (p *player) insist(ctx context.Context, e *play, try func() error) error {
-	return cluster.Poll(ctx, retryWait, func() error {
+	var unfit error
+	err := cluster.Poll(ctx, retryWait, func() error {
 		began := p.now()
 		err := try()
 		if err == nil {
@@ -57,8 +60,13 @@ func (p *player) insist(ctx context.Context, e *play, try func() error) error {
 			last := &list[len(list)-1]
 			last.To, last.Tries, e.record.Setbacks = p.now(), last.Tries+1, list
 		})
+		if errors.Is(err, cluster.ErrUnfit) {
+			unfit = err
+			return nil
+		}
 		return err
 	})
+	return cmp.Or(unfit, err)
 }
 
 func sameButForNumbers(x, y string) bool {

@@ -62,40 +62,6 @@ func (p *player) checkVoters(ctx context.Context) {
 	}
 }
 
-// replace gives each seat in turn to its spare. The spare's machine makes the request.
-func (p *player) replace(ctx context.Context, e *play) {
-	var spares []*cluster.Node
-	for _, node := range p.Voters {
-		if node.Role == cluster.Spare && node.Event == e.number {
-			spares = append(spares, node)
-		}
-	}
-	p.began(e)
-	for i, seat := range e.seats {
-		spare := spares[i]
-		p.Network.Place(spare.Host, seat)
-		if !spare.IsLocal() {
-			continue
-		}
-		p.hit(e, spare, seat)
-		// The command refuses a change that would lose the quorum; an operator would try again.
-		err := p.insist(ctx, e, func() error {
-			index, err := spare.TakeSeat(ctx, seat)
-			if err == nil {
-				p.note(func() { e.record.Index = &index })
-			}
-			return err
-		})
-		if err != nil {
-			p.fail("%s: %v", e.Event, err)
-			return
-		}
-		p.say("%s holds seat %s from index %d", spare.Name, seat, *e.record.Index)
-	}
-	p.ended(e)
-	p.awaitRecovery(ctx, e)
-}
-
 // awaitNewKey returns what waits until a seat votes under another key than now. A voter takes a moment to learn that its notary has lost its data.
 func (p *player) awaitNewKey(ctx context.Context, seat scenario.Region) (await func()) {
 	listed := func() (uint64, error) {

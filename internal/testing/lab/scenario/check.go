@@ -14,6 +14,7 @@ import (
 const (
 	maxDuration = 24 * time.Hour
 	maxLearners = 10_000
+	maxSpares   = 10
 	maxClients  = 100_000
 	maxAccounts = 1_000_000_000
 	maxRate     = 10_000_000
@@ -47,6 +48,7 @@ func (s *Scenario) check() error {
 	}
 	return cmp.Or(
 		within("learners", s.Learners, 0, maxLearners),
+		within("spares", s.Spares, 0, maxSpares),
 		within("thin_learners", s.ThinLearners, 0, maxLearners),
 		within("voter_disk_mib", s.VoterDiskMiB, 0, 1e6),
 		s.Network.check(), s.Load.check(), s.Reads.check(), s.checkBranches(), s.checkEvents())

@@ -8,7 +8,7 @@ import (
 // Override replaces some of a scenario's settings. Nil and zero replace nothing.
 type Override struct {
 	Learners         *int
-	Clients          int
+	Clients, Spares  int
 	Duration, Warmup *time.Duration
 	// Rate is the highest step of the load; the other steps keep their proportions.
 	Rate  float64
@@ -22,6 +22,9 @@ func (o Override) Apply(s *Scenario) error {
 	}
 	if o.Clients != 0 {
 		s.Load.Clients = o.Clients
+	}
+	if o.Spares != 0 {
+		s.Spares = o.Spares
 	}
 	if o.Duration != nil {
 		s.Duration = Duration(*o.Duration)

@@ -22,6 +22,8 @@ type Scenario struct {
 	Learners     int      `json:"learners"`
 	ThinLearners int      `json:"thin_learners,omitempty"`
 	Branches     Branches `json:"branches,omitzero"`
+	// Spares is how many a replace may choose from for each seat; one by default.
+	Spares int `json:"spares,omitempty"`
 	// NoNotaries runs the voters without notaries, and has the lab play their operator.
 	NoNotaries bool `json:"no_notaries,omitempty"`
 	// Retain is how much log each node keeps; zero keeps everything.
