@@ -34,7 +34,7 @@ With real processes at 25,000 commands/s, a spare that was limited to one thread
 - A host can turn bad after the swap.
 
 ## Should a voter with a gap lead?
-That spare also took the lead twice while it [voted over a gap](voting-over-a-gap.md). We tried a rule that such a voter hands the lead over, and is chosen only if no other can be.
+That spare also took the lead twice while it [voted over a gap](voting-over-a-gap.md). We tried a rule that such a voter hands the lead over, and is chosen only if no other can be ([patch](a-spare-without-cores.leader.patch), with its measurement).
 In the simulator c had a gap and paused for 5 to 305 ms at a time, and b for 15% of the time. c was 12 ms from both others, which were 28 ms apart, so it was the best leader.
 Each row is four runs of 15 s, and gives the other voters' receipts in ms.
 
