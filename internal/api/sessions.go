@@ -31,6 +31,12 @@ func (s *sessions) remove(n *session) {
 	s.size.Store(int64(len(s.open)))
 }
 
+// leastCrowd is the fewest streams whose work can hold up a vote for long. With fewer, giving way would only add to their own waits.
+const leastCrowd = 128
+
+// starved reports that this voter has a crowd of clients, and lacks processor time.
+func (s *Server) starved() bool { return s.Stages.Starved() && s.sessions.size.Load() >= leastCrowd }
+
 // announce tells the streams that need to know that the voter has become fit or unfit, or is taking over. It never blocks.
 func (s *sessions) announce() {
 	go func() {

@@ -65,6 +65,7 @@ func (w *writers) add(n *session) {
 func (w *writers) run() {
 	wait.GrowStack()
 	for n := w.next(); n != nil; n = w.next() {
+		n.Gate.BeforeResponse()
 		n.flush()
 	}
 }

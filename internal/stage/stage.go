@@ -41,6 +41,7 @@ type Times struct {
 		counts [buckets]atomic.Uint64
 		micros atomic.Uint64
 	}
+	starved atomic.Bool
 }
 
 // Observe counts commands that took some time in a stage.

@@ -55,6 +55,10 @@ type Gate struct {
 	patience time.Duration
 	// dropSilent also closes tails whose readers have paused, so it is only for a caller that lacks room.
 	dropSilent func(context.Context) bool
+
+	starved                      func() bool // nil on a node that does not vote
+	awaitIdle                    func()
+	handshakes, calls, responses *idleLine
 }
 
 // New returns the gate of a node. The work that takes turns gets a quarter of a voter's cores, and nearly all of a learner's.

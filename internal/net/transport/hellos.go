@@ -54,7 +54,8 @@ func newCrowd(lobby int) *crowd {
 	return &crowd{turns: turns, room: min(int64(lobby)*7/16, int64(float64(turns.Limit())*crowdWait.Seconds()))}
 }
 
-func (c *crowd) wait(ctx context.Context, host line) error {
+// wait calls last, if that is not nil, once the hello has had its turn. It still counts as waiting meanwhile.
+func (c *crowd) wait(ctx context.Context, host line, last func(context.Context)) error {
 	room := c.room
 	if c.slow.Load() {
 		room /= 8
@@ -68,7 +69,11 @@ func (c *crowd) wait(ctx context.Context, host line) error {
 	}
 	came := time.Now()
 	defer func() { c.slow.Store(time.Since(came) > crowdWait*3/2) }()
-	return host.wait(ctx, c.turns)
+	if err := host.wait(ctx, c.turns); err != nil || last == nil {
+		return err
+	}
+	last(ctx)
+	return ctx.Err()
 }
 
 // line lets one of a host's hellos at a time wait at a limiter that all hosts share, so that the hosts take turns.
@@ -108,11 +113,18 @@ func (t *Transport) noteHello(ctx context.Context) func(*tls.ClientHelloInfo) (*
 			return nil, host.learners.wait(ctx, learners)
 		}
 		among, own := others, host.others
-		if slices.Contains(hello.SupportedProtos, Submit) {
+		brake := t.brake.Load()
+		// Witnesses and operators call by HTTP. On a starved node no reader that waits may take their room.
+		starved := brake != nil && (*brake).Starved()
+		var last func(context.Context)
+		if slices.Contains(hello.SupportedProtos, Submit) || starved && slices.Contains(hello.SupportedProtos, Read) {
 			among, own = submitters, host.submitters
+			if starved {
+				last = (*brake).BeforeHandshake
+			}
 		}
-		err := among.wait(ctx, own)
-		if brake := t.brake.Load(); err == nil && brake != nil {
+		err := among.wait(ctx, own, last)
+		if err == nil && brake != nil {
 			(*brake).NoteHandshake()
 		}
 		return nil, err

@@ -41,7 +41,8 @@ type link struct {
 
 	web atomic.Pointer[webConn] // set if it carries HTTP/2
 
-	brakes atomic.Bool // its caller is subject to the brake
+	brakes      atomic.Bool // its caller is subject to the brake
+	bringsCalls atomic.Bool // and it is a Read connection, of no voter
 
 	writeMu  sync.Mutex
 	steering tcp.Steering
@@ -216,7 +217,11 @@ func (s *stream) Read(p []byte) (int, error) {
 	if s.link.brakeRead(min(len(p), brakedRead)) {
 		p = p[:min(len(p), brakedRead)]
 	}
-	return s.Conn.Read(p)
+	n, err := s.Conn.Read(p)
+	if n > 0 {
+		s.link.brakeCalls()
+	}
+	return n, err
 }
 
 func (s *stream) Write(p []byte) (int, error) {

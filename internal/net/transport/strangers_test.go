@@ -51,10 +51,13 @@ func (p pipes) dial(host string) net.Conn {
 	return near
 }
 
-func servePipes(t *testing.T) pipes {
+func servePipes(t *testing.T, brakes ...transport.Brake) pipes {
 	network, p := pkitest.New(t, "one"), pipes{make(chan net.Conn), make(chan struct{})}
 	var serving sync.WaitGroup
 	node := network.Transport("node", pki.Voter)
+	for _, brake := range brakes {
+		node.SetBrake(brake)
+	}
 	serving.Go(func() { _ = node.Serve(t.Context(), p, nil) })
 	t.Cleanup(serving.Wait)
 	return p

@@ -1,0 +1,55 @@
+# A starved voter votes before it serves its clients
+
+## Problem
+[With 400 learners](four-hundred-learners.md) the log stood for 13 s, while the quorum needed a voter whose host withheld 64% of its time. It had 2,511 connections, and no profile was taken.
+We guessed that the handshakes of learners, who report as witnesses when the log stands, kept it stalled.
+
+## What the profile showed
+**The stall needs no herd of learners.** `scenarios/starved-in-a-crowd.json` has two learners and 1,000 clients. Voter c gets a fifth of two cores, and a is killed. In one of three runs of this kind the log stood for 13.4 s, and in the others it fell to about 3,000 commands/s.
+
+| c's processor time | a collapse, in 14 s | the same run before it | the standstill |
+|---|---|---|---|
+| Responses to streams: receipts, pongs and credit | 38% | 21% | about 7% |
+| Handshakes | 11% | 9% | 28% |
+| Reading clients' commands and calls, and answering the calls | about 14% | about 12% | about 11% |
+
+Each profile has only 200 to 250 samples. Over a third of the responses' time went on loading tiles that had left the cache.
+
+The work feeds itself. Late receipts make clients ping, race and move their commands. A late confirmation opens a second connection to each voter, which may explain 1,000 of the 1,400 connections that the real voter gained.
+Go runs goroutines in order of arrival, so each of a vote's hand-overs waits behind that work: we saw up to 346 goroutines ready to run. The existing limits go by `GOMAXPROCS` and fixed costs, and so know nothing of a host that withholds time.
+
+## Options
+| option | verdict |
+|---|---|
+| Fewer or later calls from witnesses | Not built. Safety needs their word, and the stall comes without them. |
+| A quarter of the threads for clients | Not built. At a peak, clients are most of a healthy voter's work. It would need a comparison with the other voters, and a dead peer's figures are stale. |
+| A starved voter gives no credit | Not built. Pings, reads and handshakes would remain, and all three may be starved. |
+| `runtime.Gosched` before each piece of work | Not built. Go looks at the network only when nothing is ready, or after 10 ms, so a vote that has arrived would still wait. |
+| **Clients' work waits for an idle thread** | Chosen. A sleep of no length on a timerfd ends only when Go looks at the network, which makes it an idle priority with a floor. |
+
+It applies only while the voter's waits for a processor are long and it has 128 streams. Otherwise it costs an atomic load. [The protocols](../spec/network-protocols.md#limits-on-connections) have the numbers.
+
+The first try gave each kind of work turns of 1 ms. The last 16 s of a run saved 221,000 commands where they had saved 63,000, but c's responses waited for up to 12 s, and its clients dialled 6,700 times. So responses now get 5 ms, and handshakes go one at a time.
+
+## Figures
+These ran on cores that other jobs shared, so c got 4 to 6 s of the 12 that were its due. They are indications only.
+
+| `starved-in-a-crowd`, with `--voter-cores 2` | before | after |
+|---|---|---|
+| saved a second | 3,363; 2,830 | 5,662 |
+| the longest gap, s | 13.4; 2.6 | 2.0 |
+| refused | 139,185; 284,587 | 292,495 |
+
+Two more runs of the new build were cut off by our time limit, and have no report. In one, the backlog had not drained a minute after the load. The voters were then half idle and all links were slow, so we infer that the lab's own process lacked time.
+
+With no fault, one core for each voter and 50,000 commands/s offered, the old build saved 40,900 and 27,200 a second, and the new one 18,600 and 44,100. Each figure follows the processor time that the voters got, so that shows neither a loss nor its absence.
+
+## Not solved
+- **Witnesses and the feed do not give way.** Each standstill of a second still brings a handshake from every learner. That was not profiled, since 400 learners did not get through their start on our cores.
+- **Clients that hear nothing for 3 s dial again.** The starved voter took 4,300 calls in a run, and 500 to 2,700 before. Most are turned away, and handshakes still took a fifth of its time.
+- **If other processes starve a voter, each turn costs a trip through the kernel's queue.** At 50 ms a trip, it would let in 20 clients a second. That was not run.
+- **A flood of lookups.** Commands that have waited for over a minute are looked up, and in the run that did not end those took 76% of a voter's time. Only the reading of such calls gives way.
+- Streams of commands over HTTP do not give way, and the restarted wait of [standstill-1](bugs/standstill-1.md) is as it was.
+
+## Tests
+`TestOnAStarvedNodeClientsHandshakesWaitAndNoWitnessOrVoterDoes`, `TestOnAStarvedNodeAClientsCallsGiveWayAndAVotersDoNot` and `TestOnlyOnAStarvedVoterDoClientsGetJustAShareOfOneThread` were seen to fail without the rule. Only the scenario shows its effect on the log.
