@@ -10,4 +10,4 @@ Both failed in the second run of CI on 317fc84a, after the first had passed. In 
 A model that reviewed a first version called both changes narrower, since they dropped the failing orders. Those are now kept, without the demands that failed; nobody has reviewed that. No test has the third voter return in the second case.
 The missing alarm in the first is a fault of the product, and a [known issue](../../docs/known-issues.md#the-log-or-a-node-stops).
 
-While these were repeated, `TestTheLogSaysWhoAskedForASwap` failed once. It kills b as soon as the cluster has started, and `tally replace` then knew of no notary for the seat, likely since b had not yet logged it. The test now names that notary.
+While these were repeated, `TestTheLogSaysWhoAskedForASwap` failed once. It kills b as soon as the cluster has started, and `tally replace` then knew of no notary for the seat, likely since b had not yet logged it. [ci-11](ci-11.md) has the cause, and its fix.
