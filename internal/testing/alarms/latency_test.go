@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -32,9 +33,18 @@ func mustNameASlowDisk(t *testing.T, options testcluster.Options) {
 	load := c.StartLoad()
 	c.AwaitAnyAlarm("commands_slow")
 	// The other voter sees that disk as a wait for agreement.
-	if out := c.Run("status").Stdout; !regexp.MustCompile(`ALARM commands_slow .* largest stage is (sync|agreement)`).MatchString(out) {
-		t.Errorf("the status is:\n%s", out)
-	}
+	named := regexp.MustCompile(`ALARM commands_slow .* largest stage is (sync|agreement)`)
+	c.Await(func() error {
+		out := c.Run("status").Stdout
+		if named.MatchString(out) {
+			return nil
+		}
+		// A host that stalls for longer than the disk rightly has another stage named, and the alarm then blames the processors.
+		if strings.Contains(out, "ALARM commands_slow") && !strings.Contains(out, "each wait for a processor") {
+			t.Fatalf("the status is:\n%s", out)
+		}
+		return errors.New(out)
+	})
 	a.disk.Set(nil)
 	c.Voters[2].Start()
 	load.Finish()
