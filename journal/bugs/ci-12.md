@@ -14,7 +14,7 @@ But a timer that is already due is run by whichever goroutine sets or reads it, 
 | The test in `tools/testdata/duetimers`, on Go's own runtime | It crashed in 10 of 10 runs |
 | The same with the overlay | It passed 10 of 10 |
 | The three tests, once each, on a runtime that counts timers of one bubble that run at once | 2 such moments, in `TestAuditQueriesWorkOverPlainJSON` |
-| The three tests, on Go's own runtime | 25 runs passed, so the crash itself was not seen there |
+| The three tests, on Go's own runtime | 25 runs passed, and 51 more of two of them, so the crash itself was not seen there |
 
 Other ways to end so were looked for. The package has no `TestMain`, and no node in its process calls `os.Exit`. Signals go through `os.Process`, so none reaches a reused process id.
 With two clusters at a time the test binary took under 1 GB and its nodes about 5 GB, so the ten that 32 cores allow fit the machine.
