@@ -5,7 +5,7 @@
 We guessed that the handshakes of learners, who report as witnesses when the log stands, kept it stalled.
 
 ## What the profile showed
-**The stall needs no herd of learners.** `scenarios/starved-in-a-crowd.json` has two learners and 1,000 clients. Voter c gets a fifth of two cores, and a is killed. In one of three runs of this kind the log stood for 13.4 s, and in the others it fell to about 3,000 commands/s.
+**The stall needs no herd of learners.** `scenarios/starved-in-a-crowd.json` has two learners and 1,000 clients. Voter c gets a fifth of two cores, and a is killed. In one of four runs of this kind the log stood for 13.4 s. In the others it stood for 2 to 3 s at a time, and saved 3,000 to 11,000 of the 20,000 commands a second.
 
 | c's processor time | a collapse, in 14 s | the same run before it | the standstill |
 |---|---|---|---|
@@ -32,13 +32,16 @@ It applies only while the voter's waits for a processor are long and it has 128 
 The first try gave each kind of work turns of 1 ms. The last 16 s of a run saved 221,000 commands where they had saved 63,000, but c's responses waited for up to 12 s, and its clients dialled 6,700 times. So responses now get 5 ms, and handshakes go one at a time.
 
 ## Figures
-These ran on cores that other jobs shared, so c got 4 to 6 s of the 12 that were its due. They are indications only.
+These ran on cores that other jobs shared, so c got from 4 to 12 s of processor time, and the lab's network was up to 0.5 s late. They are indications only. The third run of the new build had no run of the old one beside it.
 
 | `starved-in-a-crowd`, with `--voter-cores 2` | before | after |
 |---|---|---|
-| saved a second | 3,363; 2,830 | 5,662 |
-| the longest gap, s | 13.4; 2.6 | 2.0 |
-| refused | 139,185; 284,587 | 292,495 |
+| c's processor time, s | 4.4; 6.0; 10.4 | 6.0; 12.2; 9.9 |
+| saved a second | 3,363; 2,830; 11,490 | 5,662; 14,003; 9,191 |
+| the longest gap, s | 13.4; 2.6; 2.1 | 2.0; 0.9; 1.1 |
+| refused | 139,185; 284,587; 210,086 | 292,495; 152,682; 289,672 |
+
+The gaps were shorter in each run. No fewer commands were refused, and the gain in rate is within the noise.
 
 Two more runs of the new build were cut off by our time limit, and have no report. In one, the backlog had not drained a minute after the load. The voters were then half idle and all links were slow, so we infer that the lab's own process lacked time.
 
@@ -46,7 +49,7 @@ With no fault, one core for each voter and 50,000 commands/s offered, the old bu
 
 ## Not solved
 - **Witnesses and the feed do not give way.** Each standstill of a second still brings a handshake from every learner. That was not profiled, since 400 learners did not get through their start on our cores.
-- **Clients that hear nothing for 3 s dial again.** The starved voter took 4,300 calls in a run, and 500 to 2,700 before. Most are turned away, and handshakes still took a fifth of its time.
+- **Clients that hear nothing for 3 s dial again.** The starved voter took 900 to 4,300 calls in a run, and 500 to 2,700 before. In the worst, handshakes still took a fifth of its time.
 - **If other processes starve a voter, each turn costs a trip through the kernel's queue.** At 50 ms a trip, it would let in 20 clients a second. That was not run.
 - **A flood of lookups.** Commands that have waited for over a minute are looked up, and in the run that did not end those took 76% of a voter's time. Only the reading of such calls gives way.
 - Streams of commands over HTTP do not give way, and the restarted wait of [standstill-1](bugs/standstill-1.md) is as it was.
