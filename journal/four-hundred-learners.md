@@ -1,7 +1,7 @@
 # Four hundred learners on separate machines
 
 ## The questions
-1. Does the brief's own case save every command, and does every learner catch up, with 400 learners of two cores? [The only run so far](where-the-time-goes.md) failed, and so did both [runs of forty](forty-learners.md).
+1. Does `kestrel.json` save every command, and does every learner catch up, with 400 learners of two cores? [The only run so far](where-the-time-goes.md) failed, and so did both [runs of forty](forty-learners.md).
    One machine cannot tell: 400 learners need about 300 cores at 40,000 commands/s.
 2. Do 400 learners cost the voters or the receipts more than eight? That takes runs of both sizes on the same voters.
 
@@ -69,3 +69,7 @@ No promise about membership was broken. The refusal that the line quotes came la
 2. Two shared cores are too few to catch up in 5 s at this rate. A learner's machine is 70% busy in following the log, and a third of that is the tunnels of this network.
 3. A quarter of the learners as leaves is too many for such hosts. The cap should follow the room that the other relays have.
 4. The simulation gave a median of 3 s, and the machines 11. It lacks the voters' pauses and budgets, and its hosts were fitted to a calmer day.
+
+## The second run
+**The question:** does the log keep going on 400 machines, now that `tally replace` [refuses a spare without cores](a-spare-without-cores.md) and a starved voter [votes before it serves clients](votes-before-clients.md)?
+One machine has shown each change alone. It cannot show them beside 400 learners at full rate, or under a host that really withholds time. A smaller cluster would lack the learners' calls in an outage.
