@@ -153,6 +153,7 @@ func (f *facts) provedBalances(v *Verdict) {
 }
 
 // findings demands "not booked" only where the ledger can know, and "unknown" only where it cannot.
+// A search with no date must find a booking of any date that the ledger remembers.
 func (f *facts) findings(v *Verdict) {
 	for _, c := range f.reads {
 		if c.Method != record.FindReference {
@@ -161,7 +162,7 @@ func (f *facts) findings(v *Verdict) {
 		name, size, got := c.Request.Submitter, c.Answer.Verified.Index, c.Answer
 		date, _ := time.Parse(time.RFC3339, c.Request.Reference.Date) // the checker wrote it
 		switch booking := f.ledger.Booking(name, c.Request.Reference.Text, size); {
-		case booking != nil && (booking.Date == date.UnixMilli() || date.UnixMilli() > f.ledger.Floor(name, size)):
+		case booking != nil && (date.IsZero() || booking.Date == date.UnixMilli() || date.UnixMilli() > f.ledger.Floor(name, size)):
 			v.of(c, got.Status == "booked" && got.Entry != nil && got.Entry.Index == booking.Index, "at %d it said %q of what %d booked", size, got.Status, booking.Index)
 		case max(date.UnixMilli(), 1) <= f.ledger.Floor(name, size), f.ledger.Spent(name, c.Request.Reference.Text, size), f.ledger.HasLostTexts(name, size): // With no date, it may be any that is forgotten.
 			v.of(c, got.Status == "unknown", "at %d it said %q, and cannot know", size, got.Status)
