@@ -32,7 +32,20 @@ It applies only while the voter's waits for a processor are long and it has 128 
 The first try gave each kind of work turns of 1 ms. The last 16 s of a run saved 221,000 commands where they had saved 63,000, but c's responses waited for up to 12 s, and its clients dialled 6,700 times. So responses now get 5 ms, and handshakes go one at a time.
 
 ## Figures
-These ran on cores that other jobs shared, so c got from 4 to 12 s of processor time, and the lab's network was up to 0.5 s late. They are indications only. The third run of the new build had no run of the old one beside it.
+Three runs of each build, in turn, on a quiet 32-core VM.
+
+| | before | after |
+|---|---|---|
+| `starved-in-a-crowd` with `--voter-cores 2`: saved a second, of 20,000 | 9,990; 14,148; 14,814 | **17,630; 17,787; 18,786** |
+| refused, of 599,343 | 213,317; 144,441; 122,805 | **56,423; 21,340; 17,261** |
+| the median receipt, s | 17.8; 5.4; 5.2 | 2.0; 2.0; 1.7 |
+| the longest gap, s | 2.0; 1.3; 1.3 | 1.2; 1.3; 1.3 |
+| No fault, 80,000/s offered and one core for each voter: saved a second | 51,455; 62,668; 63,625 | 62,370; 58,015; 56,258 |
+| the median receipt there, s | 1.7; 1.0; 0.7 | 0.5; 0.8; 1.7 |
+
+**Neither build had a long standstill there, so these runs do not show that the rule ends one.** When all voters are saturated it may cost something: the median rate is 7% lower, though the ranges overlap. The calm case was not timed.
+
+The next runs were on cores that other jobs shared, so c got from 4 to 12 s of processor time, and the lab's network was up to 0.5 s late. They are indications only. The third run of the new build had no run of the old one beside it.
 
 | `starved-in-a-crowd`, with `--voter-cores 2` | before | after |
 |---|---|---|
@@ -41,11 +54,11 @@ These ran on cores that other jobs shared, so c got from 4 to 12 s of processor 
 | the longest gap, s | 13.4; 2.6; 2.1 | 2.0; 0.9; 1.1 |
 | refused | 139,185; 284,587; 210,086 | 292,495; 152,682; 289,672 |
 
-The gaps were shorter in each run. No fewer commands were refused, and the gain in rate is within the noise.
+Here the gaps were shorter in each run, but no fewer commands were refused.
 
 Two more runs of the new build were cut off by our time limit, and have no report. In one, the backlog had not drained a minute after the load. The voters were then half idle and all links were slow, so we infer that the lab's own process lacked time.
 
-With no fault, one core for each voter and 50,000 commands/s offered, the old build saved 40,900 and 27,200 a second, and the new one 18,600 and 44,100. Each figure follows the processor time that the voters got, so that shows neither a loss nor its absence.
+On those cores, with no fault, one core for each voter and 50,000 commands/s offered, the old build saved 40,900 and 27,200 a second, and the new one 18,600 and 44,100. Each figure follows the processor time that the voters got, so that shows neither a loss nor its absence.
 
 ## Not solved
 - **Witnesses and the feed do not give way.** Each standstill of a second still brings a handshake from every learner. That was not profiled, since 400 learners did not get through their start on our cores.
