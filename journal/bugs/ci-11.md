@@ -47,6 +47,7 @@ The tests of `internal/ops/operator` and `internal/ops/successor` were read, and
 | `TestWithNotariesAPowerCutNeedsNoOperator` | It demanded a status with no alarm, and a sync of 100 ms raises one. | Forcing that alarm | It waits for a status whose only alarms are about speed |
 | `TestNoAccidentLosesAReceipt` | It waited for such a status under load, when `commands_slow` may never clear. | Reading only | The same |
 | `TestAPowerCutWaitsForTheOperatorAndLosesNothing`, and a case of `TestThreeRestoredHostsAreVetoedByEachKindOfWitness` | A command had 3 or 5 s to hear any node. | Freezing all nodes for that long | They run it again after "no answer" alone, as their neighbours do. So does `TestResumeNamesTheVoterThatIsMissing` |
+| `TestAChangeThatCannotBeginIsNotLoggedAndIsTakenBack` | `status --wait` had 1 s, and named a slow voter in place of the notary. | One of two runs at six clusters a core, and freezing all nodes | It runs that again until it names the notary, and still fails if it ever passes |
 | `TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne` | It read the first epoch from a voter that may lag. | Reading only | It reads that from the voter that the command waited for |
 | `TestAResumeNamesTheSuccessorThoughTwoRestoredVotersAreSilentFromTheStart` | As ci-10 wrote it, it did not force its order. | A model's review | Each of the two first runs alone |
 

@@ -186,7 +186,7 @@ func TestAChangeThatCannotBeginIsNotLoggedAndIsTakenBack(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})
 	stallChange(t, c)
-	c.AwaitFailure(exitUnhealthy, []string{"status", "--wait", "--timeout", "1s"}, "keeps the notary")
+	c.AwaitUnsettled("1s", "keeps the notary")
 	if logged := c.Voters[0].Status().GetNotaries()["b"]; logged != c.Notaries[1].Address {
 		t.Errorf("the log lists %s, which knows nothing of the listed key", logged)
 	}

@@ -355,6 +355,22 @@ func (c *Cluster) AwaitFailure(code int, args []string, texts ...string) {
 	})
 }
 
+// AwaitUnsettled waits until tally status --wait gives up with a text. It names only the first thing that is amiss, which on
+// a starved machine can be a node that is slow to answer, so it is run again after any failure. If it passes, the test fails.
+func (c *Cluster) AwaitUnsettled(timeout, text string) {
+	c.t.Helper()
+	const unhealthy = 6
+	args := []string{"status", "--wait", "--timeout", timeout}
+	c.Await(func() error {
+		out := c.Run(args...)
+		err := out.check(unhealthy, args, []string{text})
+		if out.Code == 0 {
+			c.t.Fatal(err)
+		}
+		return err
+	})
+}
+
 func (out Output) check(code int, args, texts []string) error {
 	if out.Code != code || slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(out.Stdout+out.Stderr, text) }) {
 		return fmt.Errorf("tally %s: exit code %d, want %d and %q\n%s%s", strings.Join(args, " "), out.Code, code, texts, out.Stdout, out.Stderr)
