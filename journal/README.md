@@ -278,6 +278,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [testing-gaps-runs-and-iso-files](testing-gaps-runs-and-iso-files.md) | Trying to break a voter with a gap, runs that last, and ISO 20022 files | |
 | [a-later-certificate](a-later-certificate.md) | When the checker lets a learner give a later certificate | |
 | [upgrading-in-the-checker](upgrading-in-the-checker.md) | Upgrading from the last release only, with every fault | |
+| [soak-of-version-6](soak-of-version-6.md) | 400,000 seeds, the checker and the upgrade on version 6 | |
 | [fault-tests-of-version-6](fault-tests-of-version-6.md) | Each fault test that version 6 changed, and whether it is as strict | |
 
 ## Bugs, and checks of the promises

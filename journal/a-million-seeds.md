@@ -95,4 +95,4 @@ The uncertified chain grows and each event walks it, so the run did not reach it
 We first took it for a slow machine, and then suspected the bound on waiting signatures, which is far too large to matter.
 The three sign different tails for that chain, of 23, 25 and 26 entries. A cut names batches by their numbers, and a reverted voter fills the same numbers again.
 With two versions, two voters still agree. With three mixtures of old and new batches no two do, and nothing makes one give way.
-The cure is probably for a cut to name its batches' contents. That changes the protocol, and is not built.
+The likely cure was for a cut to name its batches' contents, which it does under rules 6. That seed now tells another story, so its passing proves nothing. [Later runs](soak-of-version-6.md) have met no such seed.

@@ -106,4 +106,26 @@ Another model, which wrote none of these either, read every change to a test, th
 | *Unlisted:* `TestAFirstComparisonFindsNoBacklogOfNotes` | The index that it looked into is gone. | **Narrower,** for speed alone: a comparison may wait for a stretch of 32,768 payments, and not 64. Its replacement also checks each answer against a model. |
 | *Unlisted:* the simulator's faults and commits; the tests of cut pages, attestations, salvage and weak hosts | Shared with new tests, or a call changed. | Holds. No limit, seed or assertion changed. |
 | The checker's trap `rot` | It could damage a spare copy of a resent command, which nothing mends ([ci-rot-1](bugs/ci-rot-1.md)). | Holds. It draws another entry, with the same demand, and still catches the planted bug that counts a voter's cache. |
-| Two tests of restored voters, in [ci-10](bugs/ci-10.md) | Each made a demand that held only in one order of events. | **Narrower** in the other order: it no longer demands an alarm or a log line there, but still that nothing is saved. |
+
+## Hosts that stall
+
+A further model read every change to a test since 317fc84a. It wrote only the last row's, and did not read the earlier sections' changes again.
+Where a verdict names no planted bug, it rests on reading alone.
+
+| Test | Why it was wrong | Verdict on its replacement |
+|---|---|---|
+| `TestAResumeNamesTheSuccessorWhileRestoredNotariesHoldBackAVotersFirstWrite` | It demanded an alarm that comes in only one order of events: [ci-10](bugs/ci-10.md). | Holds together with the next. It forces that order, with the same assertions. Alone it caught [away-1](bugs/away-1.md), planted again, in 1 run of 3. The alarm that the other order lacks is now the expected failure `ci-10`. |
+| `TestAResumeNamesTheSuccessorThoughTwoRestoredVotersAreSilentFromTheStart` | It keeps the other order. Its first version did not bring that order about, and was sent back. | Holds. The model that checked proposed its order. It caught away-1 in 3 runs of 3. |
+| `TestAReplacedNotaryThatHasHeardOfItStopsItsOwnVoter`, `TestAReplacedNotaryStopsItsOwnVoterByTheirLinkAlone` | They demanded that a voter finds its loss in a certificate that it may not have signed. | **Narrower** in a run in which neither voter signed its notary's last handover, as in 1 of 3 that were traced. That run demands only that nothing is saved, which the notary's lease ensures by itself. Other runs are unchanged, and the second test caught [doubters-1](bugs/doubters-1.md), planted again, in 3 of 3. |
+| `TestTheLogSaysWhoAskedForASwap` | It killed a voter before the log listed its notary, and for a while named that notary itself. | Holds: it is as it was. The next row removed the cause. |
+| Every test cluster's start | It ended before the log listed the notaries and learners. | Holds. No assertion changed, but tests no longer meet a fault in that first second by chance. |
+| Three refusals in `resume_test.go` | A timeout of seconds could end before any node had answered. | Holds. They ask again only after the exit code for no answer, and demand the same code and text. |
+| `TestWithNotariesAPowerCutNeedsNoOperator`, and the random accidents' wait for health | They failed on alarms that any busy host raises. | **Narrower,** for speed alone: `commands_slow` and `voter_slow_disk_*` are excused, and the first test waits for health and does not demand it at once. |
+| `TestAWipedVoterWithNoNotaryInItsSettingsIsNotReadmittedWithoutOne` | It took the first epoch from a voter that might lag. | Holds. Any later epoch still fails it. |
+| `TestVotersThatRefuseWithoutCuttingTheirCreditGetFewCopies` | It counted the answers to a detour's hashes as copies. | Holds: the same bound on copies. It does not bound those hashes. |
+| Four tests of the keeper's searches | A busy host exceeded the search's patience of 10 or 50 ms. | Holds: the same assertions, in simulated time. |
+| `TestNoCommandOvertakesOneWhoseSearchExpiresInAStall` | Only a pause of 6 ms ordered its two submits. | Holds. One goroutine hands over both. |
+| `TestSlowCommandsNameTheirStage` | A stall of the host can rightly be the largest stage. | **Narrower.** It asks again while the alarm is absent or blames the processors. It must still name the disk's stage in the end. |
+| `TestAChangeThatCannotBeginIsNotLoggedAndIsTakenBack` | A wait of a second could name a slow voter first: [ci-11](bugs/ci-11.md). | Holds: the same timeout, code and text. It asks again after any other failure, and a status that passes fails it. |
+| The lab's `replace` | `tally replace` can now refuse a spare that lacks cores. | Holds. The event fails if every spare is refused. |
+| The checker's "finding a reference" | For a search with no date it [forbade the true answer](soak-of-version-6.md#a-violation-that-was-the-judges). | Holds, by a second model's reading. It now demands the booking's entry. |
