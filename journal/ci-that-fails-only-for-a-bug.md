@@ -55,7 +55,7 @@ Of the rest of inventory-21, the learner that took a snapshot fits [heralds-1](b
 | cc340f82 | Stopped after its lane of tests, for a later commit. Nothing had failed | |
 
 ## Since the merge
-Test clusters now have notaries by default, the gate draws no fresh inputs for the fuzzers, and `tools/hunt.sh` loops the cluster tests. 33 tests run [under a simulated clock](simulated-clusters.md).
+Test clusters now have notaries by default, CI draws no fresh inputs for the fuzzers, and `tools/hunt.sh` loops the cluster tests. 33 tests run [under a simulated clock](simulated-clusters.md).
 The default showed two small bugs at once, standbys-1 and stages-1. The hunt's first 23 jobs had five failures, and each was a test that another change had outdated.
 
 | commit | outcome | cause |
@@ -68,3 +68,9 @@ The default showed two small bugs at once, standbys-1 and stages-1. The hunt's f
 | cd3ab0ec | Passed in 2,120 s, and landed | |
 | 7d4faa47, the lane of tests on 16 cores | Failed in 1,150 s | Three tests, none for a fault of the product: two missed their own case now and then, and one named a column that had become ambiguous. Earlier the hunt had found one of those, two outdated tests, and a learner that refused reads too soon |
 | 2218b159 | Passed in 1,881 s. It then failed in 2,383 s, and was refused | [ci-witness-1](bugs/ci-witness-1.md) and [ci-pages-1](bugs/ci-pages-1.md), both faults of the product |
+| 317fc84a | Passed in 1,897 s. A second run failed two tests of the operator, and was stopped | [ci-10](bugs/ci-10.md) |
+| b9b2d736 | Failed in 1,764 s, and was refused. It had had no full run before | A swap just after a cluster's start found no notary for the seat ([ci-11](bugs/ci-11.md)). Under the race detector `internal/api` ended with no report, likely by a bug of Go ([ci-12](bugs/ci-12.md)) |
+
+After that refusal, models read the cluster tests for steps that hold in only one order of events, and ran them while their nodes were paused at random.
+[ci-11](bugs/ci-11.md), [ci-13](bugs/ci-13.md) and [ci-14](bugs/ci-14.md) have what they found, and the tests that they still distrust.
+Of the seven whole runs since the merge, three passed. That is far from 19 in 20.
