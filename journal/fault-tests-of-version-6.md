@@ -127,5 +127,6 @@ Where a verdict names no planted bug, it rests on reading alone.
 | `TestNoCommandOvertakesOneWhoseSearchExpiresInAStall` | Only a pause of 6 ms ordered its two submits. | Holds. One goroutine hands over both. |
 | `TestSlowCommandsNameTheirStage` | A stall of the host can rightly be the largest stage. | **Narrower.** It asks again while the alarm is absent or blames the processors. It must still name the disk's stage in the end. |
 | `TestAChangeThatCannotBeginIsNotLoggedAndIsTakenBack` | A wait of a second could name a slow voter first: [ci-11](bugs/ci-11.md). | Holds: the same timeout, code and text. It asks again after any other failure, and a status that passes fails it. |
+| The keeper's test of lost runs, at its `status --wait` | The same, by reading. | Holds, for the same reason. |
 | The lab's `replace` | `tally replace` can now refuse a spare that lacks cores. | Holds. The event fails if every spare is refused. |
 | The checker's "finding a reference" | For a search with no date it [forbade the true answer](soak-of-version-6.md#a-violation-that-was-the-judges). | Holds, by a second model's reading. It now demands the booking's entry. |

@@ -423,3 +423,65 @@ Three runs on a 32-core VM, with data in memory.
 | reading one's own write, proved, p99 | 150, 95, 73 |
 | cores of the three voters | 5.7, 5.7, 6.7 |
 | cores of one learner | 0.95, 0.98, 0.96 |
+
+## From 7d4faa47 to ac27c2f0
+
+Each cell gives three runs on a 32-core VM, with data in memory.
+
+ac27c2f0 ran in turn with 2218b159, with `--duration 15s --warmup 3s` for `steady`. **The host withheld processor time in every run,** and in `failover` less from the newer build.
+
+| | 2218b159 | ac27c2f0 |
+|---|---|---|
+| `steady`: time that the host withheld, % | 14, 16, 7 | 14, 13, 10 |
+| a receipt, p50 | 29.2, 27.9, 22.4 | 25.9, 24.4, 22.5 |
+| a receipt, p99 | 59.3, 50.4, 42.3 | 45.0, 42.4, 39.8 |
+| reading one's own write, proved, p99 | 111, 112, 81 | 73, 69, 67 |
+| cores of one learner | 1.03, 1.01, 1.01 | 0.98, 0.99, 0.97 |
+| `failover`: time that the host withheld, % | 16, 9, 16 | 7, 5, 11 |
+| a receipt, p99 | 74.9, 59.4, 95.7 | 57.9, 53.8, 57.2 |
+| the longest gap between receipts | 36, 44, 102 | 37, 41, 40 |
+
+On a calm host, two runs of a shortened `failover` at a build between those two had a p99 of 45.7 and 44.2, and longest gaps of 42 and 28.
+
+`steady` ran for 17 s at 7d4faa47. "Like for like" adds `--clients 3 --learners 0 --reads 0`, which is the peers' load. That load also ran for 10 s at 250,000/s, at 1b5a5aee.
+
+| | `steady` | like for like | 250,000/s |
+|---|---|---|---|
+| processor time that the host withheld, % | 0.2, 0.1, 1.5 | 0.0, 0.1, 0.8 | **26.4,** 0.2, 0.1 |
+| a receipt, p50 | 18.3, 18.6, 20.3 | 16.8, 16.9, 17.6 | 50.3, 22.3, 21.3 |
+| a receipt, p99 | 33.2, 34.0, 35.5 | 28.6, 29.1, 32.0 | 173, 39.3, 36.6 |
+| that in a / b / c, in the run with the median p99 | 26 / 27 / 36 | 20 / 20 / 30 | 29 / 31 / 43 |
+| the longest gap between receipts | 18, 32, 16 | 17, 16, 17 | 24, 25, 18 |
+| commands refused | none | none | 3%, none, none |
+| reading one's own write, proved, p99 | 66, 66, 70 | | |
+| cores of the three voters | 7.4, 7.5, 7.4 | 6.3, 6.4, 6.7 | 12.4, 14.1, 14.3 |
+| cores of one learner | 0.94, 0.95, 1.00 | | |
+
+These ran with the same command on the same kind of VM. The first two had a shorter `--duration` than their scenarios, whose value was not recorded.
+
+| Scenario | Commit | Measure | Figure |
+|---|---|---|---|
+| `slow-syncs`: `steady` with 1 ms added to each sync of the voters and notaries | 2218b159 | a receipt, p50 / p99 | 22.3 / 37.3, 22.1 / 36.6, 22.8 / 38.1 |
+| `weak-learner`: `steady` while one learner's host withholds a quarter of its time | 2218b159 | staleness, p99 | 168, 162, 226 |
+| `blackouts`, cut to 107 s at 2,000/s: 51 power cuts of all voters and notaries, of 0.5 s each | f6ad2e85 | the gap in receipts | 2.9 to 4.1 s. Every receipt held, and no operator was needed |
+
+**Staleness** is how long after its receipt a learner shows an entry.
+
+### Beside the peers
+
+These figures are of bae9245d, a step towards f68490b8 that is not in the history.
+
+    go run -C bench . -work /dev/shm -patience 8s -systems tally,etcd,dragonboat -cores 5 -length 10s -measures steady
+    go run -C bench . -work /dev/shm -patience 8s -systems tally,dragonboat -cores 8 -clients 3 -hold 6s -measures peak -rate 250000
+    go run -C bench . -work /dev/shm -patience 8s -systems tally,dragonboat -cores 8 -clients 3 -hold 5s -measures flood -rate 600000
+
+The systems took turns on one VM, on real packets, with processors set apart for each node and data in memory. The loads were short.
+**The host was busy in all but the last two floods, and on a busy host Tally is slower than its peers.**
+
+| | Tally | etcd 3.7.5 | Dragonboat 4 |
+|---|---|---|---|
+| p50 | 31.3, 31.2, 25.8 | 27.9, 27.8, 27.5 | 27.5, 27.5, 27.4 |
+| p99 | 70.6, 102, 52.1 | 40.6, 40.4, 39.2 | 38.8, 39.0, 38.6 |
+| CPU seconds | 80, 79, 83 | 54, 53, 54 | 46, 45, 45 |
+| p99 at 250,000/s | 13% not saved, 69.3, 77.3 | not run | 45.5, 43.1, 41.7 |
+| thousands saved a second, of 600 offered | 433, 406, 450 | not run | 514, 578, 598 |

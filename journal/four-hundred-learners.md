@@ -73,3 +73,24 @@ No promise about membership was broken. The refusal that the line quotes came la
 ## The second run
 **The question:** does the log keep going on 400 machines, now that `tally replace` [refuses a spare without cores](a-spare-without-cores.md) and a starved voter [votes before it serves clients](votes-before-clients.md)?
 One machine has shown each change alone. It cannot show them beside 400 learners at full rate, or under a host that really withholds time. A smaller cluster would lack the learners' calls in an outage.
+
+It ran once at f7ba299d, with two spares, and took about 195 core-hours. The report is `pool/kestrel-two-spares-400-learners.txt`.
+
+| | a957a9b3 | f7ba299d |
+|---|---|---|
+| The most that a host withheld from a voter | 64% | 13% |
+| Learners whose hosts withheld over 15% | 123 | 43 |
+| Commands refused; the longest gap | 809,327; 13,223 | **0; 76** |
+| Receipts: p50; p99 | 143; over 1% refused | 47; 390 |
+| Staleness: p50; p99 | 139; 2,980 | 66; 657 |
+| The median learner is current after each release, s | 11; 42 | 2.7; 2.5 |
+| Current within 5 s of each | 0; 0 | 350; 379 |
+| Learners that never drew level | 0 | 0 |
+| The swap landed after | 1,166 | **4,745** |
+
+**The log kept going, but the run does not show that the two changes did that.** The hosts were much calmer, no voter was starved, and the first spare was accepted. The feed had hardly changed, so the learners' gain is likely the hosts'.
+
+- **The p99 is 160 and 171 in regions a and b, and 689 in c.** One of c's two clients' machines had 60% of its time withheld, and the lab's own sends were up to 0.9 s late. The bare round trips between the first three voters had a p99 of 60 to 65, so no build could have shown 50 here.
+- **The swap again missed the hold, so the lab fails the run.** `tally replace` asked for it 4.6 s after it began, and it was logged 0.1 s later. It waits for the spare to be level first, and the learners' backlog was being sent meanwhile. Where those seconds went was not traced.
+- **16,598 reads had no answer.** The first was refused by a lagging learner whose state two voters had not yet confirmed.
+- **1,000 machines were not run,** since 400 have not passed.

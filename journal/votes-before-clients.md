@@ -43,7 +43,7 @@ Three runs of each build, in turn, on a quiet 32-core VM.
 | No fault, 80,000/s offered and one core for each voter: saved a second | 51,455; 62,668; 63,625 | 62,370; 58,015; 56,258 |
 | the median receipt there, s | 1.7; 1.0; 0.7 | 0.5; 0.8; 1.7 |
 
-**Neither build had a long standstill there, so these runs do not show that the rule ends one.** When all voters are saturated it may cost something: the median rate is 7% lower, though the ranges overlap. The calm case was not timed.
+**Neither build had a long standstill there, so these runs do not show that the rule ends one.** When all voters are saturated it may cost something: the median rate is 7% lower, though the ranges overlap.
 
 The next runs were on cores that other jobs shared, so c got from 4 to 12 s of processor time, and the lab's network was up to 0.5 s late. They are indications only. The third run of the new build had no run of the old one beside it.
 
@@ -69,3 +69,11 @@ On those cores, with no fault, one core for each voter and 50,000 commands/s off
 
 ## Tests
 `TestOnAStarvedNodeClientsHandshakesWaitAndNoWitnessOrVoterDoes`, `TestOnAStarvedNodeAClientsCallsGiveWayAndAVotersDoNot` and `TestOnlyOnAStarvedVoterDoClientsGetJustAShareOfOneThread` were seen to fail without the rule. Only the scenario shows its effect on the log.
+
+## The calm case
+b9b2d736 and f7ba299d, which has this rule, ran in turn on a quiet 32-core VM. The ranges overlap.
+
+| p99, ms | before | after |
+|---|---|---|
+| `steady`, 15 s | 37.0, 33.9, 35.5 | 34.7, 34.7, 36.7 |
+| `failover` | 47.4, 48.6, 47.8 | 45.4, 47.0, 51.0 |

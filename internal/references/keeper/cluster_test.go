@@ -171,7 +171,7 @@ func TestRunsThatNoVoterHasComeFromTheArchiveOrAreRebuilt(t *testing.T) {
 	first := []string{"transfer", "1", "2", "10", "--reference", "bill 0", "--date", p.day.Format(time.DateOnly)}
 	p.MustFail(5, slices.Concat(first, []string{"--timeout", "2s"}))
 	p.MustRun("transfer", "1", "2", "10")
-	p.AwaitFailure(6, []string{"status", "--wait", "--timeout", "2s"}, "runs of references")
+	p.AwaitUnsettled("2s", "runs of references")
 
 	rebuilt := t.TempDir()
 	p.MustRun("audit", p.Voters[0].DataDir, "--runs", rebuilt)
