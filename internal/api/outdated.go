@@ -7,9 +7,9 @@ import (
 	"tally/verify"
 )
 
-// oldestServedRules is the cluster version before this build's. Data of older versions opens and can be read,
+// oldestServedRules is the oldest cluster version that takes commands. Data of older versions opens and can be read,
 // but takes no new commands, since those versions have faults that only the upgrade ends.
-const oldestServedRules = verify.Rules - 1
+const oldestServedRules = verify.FifthRules
 
 var errOutdated = errors.New("the cluster version is too old for this build to take commands; an admin must run tally upgrade finish")
 

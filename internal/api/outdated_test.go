@@ -34,6 +34,10 @@ func TestAnOutdatedClusterIsReadAndEndsItsHoldsButPaysOnlyAfterItsUpgrade(t *tes
 
 func TestTheLastClusterVersionTakesCommands(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{FifthRules: true, Args: []string{testcluster.AsReleased}})
-	c.MustRun("open", "1", "--issuing")
+	for _, options := range []testcluster.Options{{FifthRules: true}, {SixthRules: true}} {
+		t.Run(fmt.Sprint("rules 6: ", options.SixthRules), func(t *testing.T) {
+			options.Args = []string{testcluster.AsReleased}
+			testcluster.Start(t, options).MustRun("open", "1", "--issuing")
+		})
+	}
 }

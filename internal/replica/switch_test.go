@@ -87,12 +87,13 @@ func TestFactsAndTablesComeThroughRestartsAndSnapshots(t *testing.T) {
 
 // A voter of the release that wrote the genesis would stop at later rules.
 func TestANewClustersSwitchGoesNoFurtherThanItsGenesisSays(t *testing.T) {
-	var second, third, fourth, fifth verify.Hash
+	var second, third, fourth, fifth, sixth verify.Hash
+	copy(sixth[:], "rules 2\nborn in \x06")
 	copy(fifth[:], "rules 2\nrules 3\nand 4\n& 5\n")
 	copy(fourth[:], "rules 2\nrules 3\nand 4\n")
 	copy(third[:], "rules 2\nrules 3\n")
 	copy(second[:], "rules 2\n")
-	for want, nonce := range map[uint64]verify.Hash{2: second, 3: third, 4: fourth, 5: fifth, 6: verify.NewNonce(verify.Hash{})} {
+	for want, nonce := range map[uint64]verify.Hash{2: second, 3: third, 4: fourth, 5: fifth, 6: sixth, 7: verify.NewNonce(verify.Hash{})} {
 		t.Run(fmt.Sprint("rules ", want), func(t *testing.T) {
 			w := newWorld(t)
 			w.log.Genesis.Nonce = nonce

@@ -28,7 +28,7 @@ var pin = flag.String("pin", "", "write what this build stores to a new zip `fil
 // and replay them to the same results and state hashes. The log in v2-9bca2f6.zip also holds commands
 // that version 3 of the ledger decides in another way: a file's later rounds, a line past its file's end,
 // and legs that fail both a debit and a credit. The one in v4-e0dc65d7.zip has notaries and an open batch,
-// and so has that in v5-8b2565ed.zip, which also lists its keys.
+// and so have the later ones, which also list their keys.
 func TestWhatEarlierVersionsStoredStillOpens(t *testing.T) {
 	if *pin != "" {
 		writePinned(t, *pin)

@@ -16,7 +16,7 @@ import (
 	"tally/internal/testing/kit/testprogram"
 )
 
-// A release would take the genesis for one of rules 2, which have neither notaries nor listed keys.
+// A release before 02f908de would take the genesis for one of rules 2, which have neither notaries nor listed keys.
 func TestNoReleaseStartsANewCluster(t *testing.T) {
 	t.Parallel()
 	voter := testcluster.New(t, testcluster.Options{NoNotaries: true}).Voters[0]
@@ -31,7 +31,11 @@ func TestNoReleaseStartsANewCluster(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Patience)
 		out, err := exec.CommandContext(ctx, program, "voter", "--config", voter.Dir, "--mark-dir", voter.MarkDir).CombinedOutput()
 		cancel()
-		if err == nil || !strings.Contains(string(out), `this build reads files with "version": 1`) {
+		want := `this build reads files with "version": 1`
+		if release == testprogram.Release6 {
+			want = "run the build that made it"
+		}
+		if err == nil || !strings.Contains(string(out), want) {
 			t.Errorf("%s: %v: %s", release, err, out)
 		}
 	}

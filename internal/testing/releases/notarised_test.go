@@ -56,7 +56,7 @@ func (r *released) settle() {
 
 func TestANotarisedClusterGoesOnFromEachReleasesData(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{testprogram.Release4, testprogram.Release5} {
+	for _, release := range []string{testprogram.Release4, testprogram.Release5, testprogram.Release6} {
 		for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
 			t.Run(fmt.Sprint(release, " ", signal), func(t *testing.T) {
 				r := startNotarised(t, release)
@@ -71,7 +71,13 @@ func TestANotarisedClusterGoesOnFromEachReleasesData(t *testing.T) {
 }
 
 func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.T) {
-	r := startNotarised(t, testprogram.Release5)
+	t.Parallel()
+	for _, release := range []string{testprogram.Release5, testprogram.Release6} {
+		t.Run(release, func(t *testing.T) { rollForthAndBack(startNotarised(t, release)) })
+	}
+}
+
+func rollForthAndBack(r *released) {
 	r.run("open", "9")
 	load, paid := r.StartLoad(), 0
 	bothProgramsWork := func() {
@@ -88,7 +94,7 @@ func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.
 	order := []*testcluster.Node{r.Voters[0], r.Notaries[1], r.Learners[0], r.Voters[1], r.Notaries[0], r.Notaries[2], r.Voters[2]}
 	upgrade := func() {
 		for _, n := range order {
-			t.Log("upgrading", n.Name)
+			r.t.Log("upgrading", n.Name)
 			r.stop(syscall.SIGTERM, n)
 			n.Start()
 			bothProgramsWork()
@@ -96,7 +102,7 @@ func TestEveryNodeRunsBesideTheLastReleaseAndCanGoBackUntilTheSwitch(t *testing.
 	}
 	upgrade()
 	for i, n := range slices.Backward(order) {
-		t.Log("taking back", n.Name)
+		r.t.Log("taking back", n.Name)
 		if i%2 == 0 {
 			n.Kill()
 		} else {

@@ -25,9 +25,7 @@ func (r *Rig) nextNotary(name string, ahead int) record.Target {
 
 // planNotaries returns the notaries that a command is to make for some new voters, and its flags for that.
 func (r *Rig) planNotaries(voters []string) (notaries []record.Target, flags []string) {
-	if !r.hasNotaries() && r.plan.Earlier != "" { // That release must be told to go without.
-		return nil, []string{"--no-notaries"}
-	} else if !r.hasNotaries() {
+	if !r.hasNotaries() {
 		return nil, nil
 	}
 	for i, voter := range voters {

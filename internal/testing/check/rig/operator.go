@@ -299,7 +299,7 @@ func (r *Rig) Bulk(ctx context.Context, contents []byte, flags ...string) (exit 
 func (r *Rig) LowerBounds(ctx context.Context) error {
 	args := []string{"bounds", "holds=6", "mandates=8", "accounts=30", "ranges=4"}
 	if !r.plan.Runs {
-		args = append(args, r.forgetting(512)...)
+		args = append(args, forgetting(512)...)
 	}
 	return r.insist(ctx, args...)
 }

@@ -124,7 +124,7 @@ func (r *Rig) create(ctx context.Context) (err error) {
 		}
 		r.labBuild = r.labBuild && slices.Contains(build.Settings, debug.BuildSetting{Key: "-tags", Value: "lab"})
 	}
-	r.plan.Notaries = r.plan.Notaries || !r.labBuild && r.plan.Earlier == "" // A released tally init makes no cluster without them.
+	r.plan.Notaries = r.plan.Notaries || !r.labBuild // A released tally init makes no cluster without them.
 	if err := r.openNetwork(); err != nil {
 		return err
 	}

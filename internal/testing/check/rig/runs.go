@@ -14,23 +14,16 @@ import (
 // It first lets the ledger forget for a while, so that floors from before the runs are met too. It fails only once ctx has ended.
 func (r *Rig) UseRuns(ctx context.Context) {
 	const forgetFor = 4 * time.Second
-	if !r.plan.Runs || r.insist(ctx, append([]string{"bounds"}, r.forgetting(256)...)...) != nil {
+	if !r.plan.Runs || r.insist(ctx, append([]string{"bounds"}, forgetting(256)...)...) != nil {
 		return
 	}
-	for sleep(ctx, forgetFor); !r.upgraded.Load() && ctx.Err() == nil; {
-		sleep(ctx, time.Second/4)
-	}
+	sleep(ctx, forgetFor)
 	_ = r.insist(ctx, "bounds", "dated=256", "undated=256", "recent_references=256") // None of these may refuse or forget anything.
 }
 
-// forgetting gives the bounds under which the ledger remembers only so many references. An earlier release needs only the first,
-// and its ledger stops forgetting once it is upgraded.
-func (r *Rig) forgetting(references int) []string {
-	bounds := []string{fmt.Sprint("references=", references)}
-	if r.plan.Earlier == "" {
-		bounds = append(bounds, "dated=0")
-	}
-	return bounds
+// forgetting gives the bounds under which the ledger remembers only so many references.
+func forgetting(references int) []string {
+	return []string{fmt.Sprint("references=", references), "dated=0"}
 }
 
 // harmRuns damages runs on voters that go on running.

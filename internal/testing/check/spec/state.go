@@ -42,7 +42,7 @@ type facts struct {
 }
 
 // NewestVersion is the ledger's in a new cluster, and after an upgrade.
-const NewestVersion = 6
+const NewestVersion = 7
 
 // Version is the one that the log has put in force.
 func (l *Ledger) Version() uint64 { return l.version }

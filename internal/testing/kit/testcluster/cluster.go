@@ -78,6 +78,8 @@ type Options struct {
 	FourthRules bool
 	// FifthRules gives it a genesis like one of 8b2565ed, so that it runs rules 5 until its upgrade is finished.
 	FifthRules bool
+	// SixthRules gives it a genesis like one of 02f908de, so that it runs rules 6 until its upgrade is finished.
+	SixthRules bool
 }
 
 // Cluster is a cluster that ends with its test. Call its methods from the test's goroutine.
@@ -158,6 +160,8 @@ func (o Options) nonce() (nonce verify.Hash) {
 		copy(nonce[:], "rules 2\nrules 3\nand 4\n")
 	case o.FifthRules:
 		copy(nonce[:], "rules 2\nrules 3\nand 4\n& 5\n")
+	case o.SixthRules:
+		copy(nonce[:], "rules 2\nborn in \x06")
 	}
 	return nonce
 }

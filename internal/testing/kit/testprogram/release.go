@@ -18,10 +18,11 @@ const (
 	Release3 = "9981875a"
 	Release4 = "e0dc65d7"
 	Release5 = "8b2565ed"
+	Release6 = "02f908de"
 )
 
 // Releases lists them, oldest first.
-var Releases = []string{Release1, Release2, Release3, Release4, Release5}
+var Releases = []string{Release1, Release2, Release3, Release4, Release5, Release6}
 
 // Release returns the path of the tally command as a commit in the repository's history builds it.
 // A commit never changes, so all tests on a machine share one build.
