@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tally/internal/storage/archive"
+	"tally/internal/storage/archive/bucket"
 )
 
 const (
@@ -63,6 +64,8 @@ func (k *Keeper) raiseArchiveFailing(err error) {
 	if unsavable(err) {
 		advice = "The archive lacks a pack, and this node's own copy of it is thin or damaged. Put the objects back from a copy. " +
 			"Failing that, the data folder may have all that is left of the pack: move it elsewhere, keep it, and start the node on an empty one."
+	} else if errors.Is(err, bucket.ErrInMemory) {
+		advice = "Move the archive to a disk with tally archive move."
 	} else if errors.Is(err, errOnlyCopy) {
 		advice = "The archive cannot take that from this node, which still serves it. Put the objects back from a copy. " +
 			"Failing that, move the data folder elsewhere before the disk fills, keep it, and start the node on an empty one."

@@ -217,9 +217,7 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 		match, err := matched(ctx, h.Archive, from, passed, err)
 		return finding{match, err}
 	}
-	if h.Archive == nil {
-		return []finding{{Unseen, cmp.Or(h.NoArchive, errors.New("it knows of no archive"))}}
-	} else if err := h.Archive.Identify(ctx); err != nil {
+	if err := h.identifyArchive(ctx); err != nil {
 		return []finding{{Unseen, err}}
 	}
 	switch {
@@ -244,6 +242,14 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 	}
 	reading.Wait()
 	return findings
+}
+
+// identifyArchive fails unless the node has an archive that can stand in for its data folder.
+func (h Holder) identifyArchive(ctx context.Context) error {
+	if h.Archive == nil {
+		return cmp.Or(h.NoArchive, errors.New("it knows of no archive"))
+	}
+	return h.Archive.Backs(ctx, h.Log.Options().FS, h.Log.Options().Dir)
 }
 
 // list checks some entries of one group with a few requests.

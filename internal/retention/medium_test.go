@@ -10,6 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"tally/internal/recovery/mark/marktest"
+	"tally/internal/references"
+	"tally/internal/references/runs"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/disk"
@@ -224,4 +227,43 @@ func TestAVoterThatHasSavedNothingSinceItsSnapshotSavesVanishedSealsAgain(t *tes
 			t.Fatalf("%d entries are sealed", sealed.Anchor.Size())
 		}
 	})
+}
+
+func TestAnArchiveInMemoryIsNoCopyOfADisk(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	dir, _ := disktest.Volatile(t)
+	o := h.retaining(disk.OS{}, logtest.Must(bucket.Open(marktest.Dir(t))))
+	o.Dir, o.SegmentSize = filepath.Join(dir, "data"), 256<<10
+	testkit.Must(t, o.Archive.Label(t.Context()))
+	s := open(t, o)
+	h.fill(t, s)
+	s.SetFloor(s.Size())
+	if s.reportArchive(retainAll(s), 0); s.First() > 0 || !hasAlarm(s.options, alarmArchiveFailing) {
+		t.Errorf("%+v; %v", s.Status(), s.options.Alarms.List())
+	}
+	wantVerdict(t, s, 4*pack, Keep, "lies in memory")
+}
+
+func TestARunInAnArchivesCacheIsNoCopy(t *testing.T) {
+	t.Parallel()
+	dir, rot := disktest.Rotting(t)
+	s := open(t, forgetfulHistory(100).retaining(disk.NewMem(), logtest.Must(bucket.Open(dir))))
+	var row references.Row
+	copy(row[:], "the only row of this run")
+	id, data := runs.Encode(1, []references.Row{row})
+	a := s.options.Archive
+	testkit.Must(t, errors.Join(a.Label(t.Context()), s.Holder().runsFolder().Save(id, data), a.SaveRun(t.Context(), id.String(), data)))
+	unread := func() int {
+		return len(logtest.Must(s.Holder().Read(t.Context(), Reading{From: 1, To: 2, Runs: true, Archived: true})).UnreadRuns)
+	}
+	if rot(row[:]); unread() != 1 {
+		t.Error("a run that has rotted counts as a copy")
+	}
+	testkit.Must(t, a.SaveRun(t.Context(), id.String(), data))
+	logtest.Must(a.Run(t.Context(), id.String(), runs.MaxSize))
+	rot(row[:])
+	if testkit.Must(t, a.SaveRun(t.Context(), id.String(), data)); unread() != 0 {
+		t.Error("a run that has rotted is not saved again")
+	}
 }

@@ -85,7 +85,7 @@ func (k *Keeper) examine(use Use, from, to uint64) (match Match, err error) {
 	if match, err = compare(a, from, to); err != nil {
 		return match, err
 	}
-	if err := a.Identify(k.ctx); err != nil { // The comparison may have filled a bare mount point.
+	if err := a.Backs(k.ctx, k.options.FS, k.options.Dir); err != nil { // The comparison may have filled a bare mount point.
 		return Unseen, err
 	}
 	return match, nil

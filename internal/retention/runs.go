@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/references/runs"
+	"tally/internal/storage/archive/bucket"
 )
 
 // A reading of runs begins no further file after runsStep. It takes runsRate bytes a second, which leaves the disk to the votes.
@@ -72,10 +73,10 @@ func (h Holder) readRuns(ctx context.Context, q Reading) (Read, error) {
 }
 
 func (h Holder) readArchivedRun(ctx context.Context, id runs.ID) error {
-	if h.Archive == nil {
-		return errors.New("it knows of no archive")
+	if err := h.identifyArchive(ctx); err != nil {
+		return err
 	}
-	data, err := h.Archive.Run(ctx, id.String(), runs.MaxSize)
+	data, err := h.Archive.Run(bucket.FromMedium(ctx), id.String(), runs.MaxSize)
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func (k *Keeper) reviewStep(a *archive.Archive, old store.Skipped, e Evidence, m
 			return err
 		}
 	}
-	if err := a.Identify(k.ctx); err != nil { // Or a save may have filled a bare mount point.
+	if err := a.Backs(k.ctx, k.options.FS, k.options.Dir); err != nil { // Or a save may have filled a bare mount point.
 		return err
 	}
 	return k.log.RemoveSkipped(old)

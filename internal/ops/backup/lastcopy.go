@@ -154,7 +154,7 @@ func (to Target) match(ctx context.Context, places []string, sound, end uint64, 
 			err = checkOutside(a.Folder(), to.Data)
 		}
 		if err == nil {
-			err = a.Identify(ctx)
+			err = a.Backs(ctx, to.FS, to.Data)
 		}
 		if err == nil {
 			err = errors.Join(readSound(a), a.CheckRange(ctx, sound, end))

@@ -53,7 +53,7 @@ func (a *app) archiveMoveCommand() *cobra.Command {
 A power cut at any moment loses nothing, as it can after mv. If this is interrupted, run it again.
 
 While nodes run, first add --keep, which only copies. Then give them the new place, and run it again without --keep.
-TO must exist. Nothing is deleted in a bucket, so a move out of one needs --keep.`,
+TO must exist, and may not lie in memory. Nothing is deleted in a bucket, so a move out of one needs --keep.`,
 		Example: `  tally archive move /mnt/old /mnt/new --keep
   tally archive move /mnt/old 's3://bank-log/tally?region=eu-central-1' --genesis bank/genesis.json`,
 		Args: cobra.ExactArgs(2),
@@ -87,6 +87,8 @@ func (a *app) printMoved(m archive.Moved, from, to string, keep bool) error {
 		}
 		switch {
 		case len(m.Differing)+len(m.Left) > 0:
+		case m.InMemory:
+			fmt.Fprintf(w, "%s lies in memory, so it cannot take the place of %s. Delete nothing there.\n", plain(to), plain(from))
 		case keep:
 			fmt.Fprintf(w, "%s is unchanged. Give the nodes the new place, and then run this again for what they have saved meanwhile.\n", plain(from))
 		default:

@@ -24,7 +24,11 @@ func endingWith(pack uint64) (subtrees []roots.Subtree) {
 	return subtrees
 }
 
-// saveRoots leaves out the spans of ids. Nodes know those more or less exactly, and all must write the same bytes.
+// appendRoots leaves out the span of ids. Nodes know those more or less exactly, and all must write the same bytes.
+func appendRoots(records []byte, s roots.Subtree, n node) []byte {
+	return roots.AppendRecord(records, s, node{Hashes: n.Hashes, IDs: roots.AnyIDs})
+}
+
 func (a *Archive) saveRoots(ctx context.Context, pack uint64, of claimant) error {
 	var records []byte
 	for _, s := range endingWith(pack) {
@@ -32,7 +36,7 @@ func (a *Archive) saveRoots(ctx context.Context, pack uint64, of claimant) error
 		if err != nil {
 			return err
 		}
-		records = roots.AppendRecord(records, s, node{Hashes: n.Hashes, IDs: roots.AnyIDs})
+		records = appendRoots(records, s, n)
 	}
 	return a.ensure(ctx, a.rootsName(pack), records, nil)
 }

@@ -72,12 +72,17 @@ func (a *Archive) givenUp(ctx context.Context) (ranges, error) { return a.givenU
 func (a *Archive) givenUpWith(ctx context.Context, suffix string) (given ranges, _ error) {
 	names, err := a.objects.List(ctx, a.givenUpFolder())
 	for _, name := range names {
-		var from, to uint64
-		if _, err := fmt.Sscanf(name, "%d-%d", &from, &to); err == nil && strings.HasSuffix(name, suffix) {
-			given = append(given, [2]uint64{from / PackSize, to / PackSize})
+		if packs, valid := parseGiveUp(name); valid && strings.HasSuffix(name, suffix) {
+			given = append(given, packs)
 		}
 	}
 	return given, err
+}
+
+func parseGiveUp(name string) (packs [2]uint64, valid bool) {
+	var from, to uint64
+	_, err := fmt.Sscanf(name, "%d-%d", &from, &to)
+	return [2]uint64{from / PackSize, to / PackSize}, err == nil
 }
 
 // Gap is the entries from First up to End, which were given up. A node may have saved some of them again.

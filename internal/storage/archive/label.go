@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"tally/internal/storage/archive/bucket"
+	"tally/internal/storage/disk"
 )
 
 // ErrUnlabelled means that nothing shows a place to be the archive. It may be a mount point with nothing mounted.
@@ -30,6 +31,14 @@ func (a *Archive) Identify(ctx context.Context) error {
 		a.identified.Store(true)
 	}
 	return err
+}
+
+// Backs is Identify for whoever is about to delete from a folder what the archive holds. A copy in memory stands in for none on a disk.
+func (a *Archive) Backs(ctx context.Context, fsys disk.FS, dir string) error {
+	if err := a.Identify(ctx); err != nil || !disk.Lasts(fsys, dir) {
+		return err
+	}
+	return bucket.CheckLasting(ctx, a.objects, a.origin.String())
 }
 
 // write calls the bucket's Put or Create. Once the label has been seen, nothing else is written without it.

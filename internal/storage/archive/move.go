@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,13 +21,6 @@ import (
 // maxObject is more than any part or run has.
 const maxObject = 256 << 20
 
-// kinds are the folders that hold the objects, in the order in which they are moved: a seal is checked against the packs.
-// A move touches nothing else, so it cannot lose what a later release or a person has put there.
-var kinds = []struct {
-	name    string
-	grouped bool
-}{{"given-up", false}, {"packs", true}, {"regained", true}, {"roots", true}, {"runs", false}, {"seals", true}}
-
 // Move takes one log's objects from one place to another.
 type Move struct {
 	From, To *Archive
@@ -34,6 +28,8 @@ type Move struct {
 	Keep bool
 	// Progress, if set, hears of each object's bytes.
 	Progress func(bytes int64)
+
+	remover *bucket.Remover // of the old place, unless that is kept
 
 	mu   sync.Mutex
 	done Moved
@@ -46,6 +42,8 @@ type Moved struct {
 	Bytes   int64 `json:"bytes"`
 	// Differing are the objects of which the new place has other bytes. Both copies stay.
 	Differing []string `json:"differing,omitempty"`
+	// InMemory says that a copy which was made with Keep would not outlast a power cut, as the original does.
+	InMemory bool `json:"in_memory,omitempty"`
 	// Left are the names in the old place that are still there after a move.
 	Left []string `json:"left,omitempty"`
 }
@@ -56,6 +54,9 @@ type Moved struct {
 func (m *Move) Run(ctx context.Context) (Moved, error) {
 	if m.From.objects.Remote() && !m.Keep {
 		return Moved{}, errors.New("nothing is ever deleted in a bucket; add --keep, and empty the old bucket yourself")
+	}
+	if err := m.checkLasting(ctx, ""); err != nil {
+		return Moved{}, err
 	}
 	token, begun, err := m.begin(ctx)
 	if err != nil {
@@ -71,6 +72,16 @@ func (m *Move) Run(ctx context.Context) (Moved, error) {
 		}
 		defer unlock()
 	}
+	if !m.Keep {
+		// A lock may not reach another host. Of two moves that could each delete the other's copies, this order leaves at most one able to.
+		if m.remover, err = bucket.NewRemover(ctx, m.From.objects, m.From.origin.String()); err != nil {
+			return Moved{}, fmt.Errorf("the old place: %w", err)
+		}
+		defer m.remover.Close(ctx)
+		if err := bucket.Oust(ctx, m.To.objects, m.To.origin.String()); err != nil {
+			return Moved{}, fmt.Errorf("the new place: %w", err)
+		}
+	}
 	if !begun {
 		err = m.copyAll(ctx)
 	}
@@ -81,13 +92,34 @@ func (m *Move) Run(ctx context.Context) (Moved, error) {
 	if err := m.From.objects.Put(ctx, m.From.movedName(), []byte(token)); err != nil {
 		return m.done, err
 	}
-	if err := bucket.Remove(ctx, m.From.objects, m.From.labelName()); err != nil {
+	if err := m.remover.Remove(ctx, m.From.labelName()); err != nil {
 		return m.done, err
 	}
 	if err := m.pass(ctx, true); err != nil {
 		return m.done, err
 	}
 	return m.done, m.listLeft(ctx)
+}
+
+// checkLasting keeps a move from deleting what lies on a disk for a copy in memory.
+func (m *Move) checkLasting(ctx context.Context, name string) error {
+	err := bucket.CheckLasting(ctx, m.To.objects, name)
+	if errors.Is(err, bucket.ErrInMemory) {
+		if old := bucket.CheckLasting(ctx, m.From.objects, name); errors.Is(old, bucket.ErrInMemory) {
+			return nil
+		} else if old != nil {
+			return fmt.Errorf("the old place: %w", old)
+		} else if m.Keep {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.done.InMemory = true
+			return nil
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the new place: %w", err)
+	}
+	return nil
 }
 
 // changes lists the places that no other move may use meanwhile. One in the other direction would delete the copies that this one has read.
@@ -158,22 +190,17 @@ func (m *Move) copyAll(ctx context.Context) error {
 func (m *Move) pass(ctx context.Context, empties bool) error {
 	m.done = Moved{}
 	for _, kind := range kinds {
-		top := m.From.origin.String() + "/" + kind.name
-		folders := []string{""}
-		if kind.grouped {
-			var err error
-			if folders, err = m.From.objects.List(ctx, top); err != nil {
-				return err
-			}
-			folders = slices.DeleteFunc(folders, func(group string) bool { return strings.Trim(group, "0123456789") != "" })
+		folders, _, err := m.From.foldersOf(ctx, kind)
+		if err != nil {
+			return err
 		}
 		for _, folder := range folders {
-			if err := m.passFolder(ctx, path.Join(top, folder), empties); err != nil {
+			if err := m.passFolder(ctx, folder, empties); err != nil {
 				return err
 			}
 		}
 		if empties {
-			_ = bucket.Remove(ctx, m.From.objects, top) // listLeft names a folder that is not empty.
+			m.remover.RemoveFolder(ctx, m.From.topOf(kind)) // listLeft names a folder that is not empty.
 		}
 	}
 	slices.Sort(m.done.Differing)
@@ -192,7 +219,7 @@ func (m *Move) passFolder(ctx context.Context, folder string, empties bool) erro
 			name := folder + "/" + name
 			held, err := m.bring(each, name)
 			if err == nil && held && empties {
-				err = bucket.Remove(each, m.From.objects, name)
+				err = m.remover.Remove(each, name)
 			}
 			return err
 		})
@@ -200,7 +227,7 @@ func (m *Move) passFolder(ctx context.Context, folder string, empties bool) erro
 	if err := moving.Wait(); err != nil || !empties {
 		return err
 	}
-	_ = bucket.Remove(ctx, m.From.objects, folder) // listLeft names a folder that is not empty.
+	m.remover.RemoveFolder(ctx, folder) // listLeft names a folder that is not empty.
 	return nil
 }
 
@@ -226,7 +253,7 @@ func (m *Move) bring(ctx context.Context, name string) (held bool, _ error) {
 	if err != nil {
 		return false, fmt.Errorf("the new place: %w", err)
 	}
-	if err := bucket.CheckApart(m.From.objects, m.To.objects, name); err != nil {
+	if err := cmp.Or(bucket.CheckApart(m.From.objects, m.To.objects, name), m.checkLasting(ctx, name)); err != nil { // Any folder may be a link or a mount.
 		return false, err
 	}
 	held = bytes.Equal(stored, data) || m.To.hasSeal(ctx, name)
@@ -260,7 +287,7 @@ func (m *Move) count(name string, size int, held bool) {
 func (m *Move) listLeft(ctx context.Context) error {
 	names, err := m.From.objects.List(ctx, m.From.origin.String())
 	for _, name := range names {
-		if !slices.Contains([]string{"moved", "finders", "arrivals"}, name) {
+		if !slices.Contains(marks, name) {
 			m.done.Left = append(m.done.Left, m.From.origin.String()+"/"+name)
 		}
 	}

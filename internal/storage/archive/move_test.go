@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"tally/internal/recovery/mark/marktest"
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
@@ -207,4 +208,49 @@ func TestAMoveDeletesWhatAKilledWriterLeftUnfinishedAndNoOtherHiddenFile(t *test
 		t.Fatalf("with an object that was unreadable: %+v, %v", m, err)
 	}
 	wantMoved(t, from, to, objectsIn(t, to))
+}
+
+// A file server may keep its locks apart for each host. Deleting the lock's file has the same effect.
+func TestAMoveLosesNothingToOneInTheOtherDirectionThatNoLockStops(t *testing.T) {
+	t.Parallel()
+	whole := oldPlace(t)
+	want := objectsIn(t, whole)
+	for pauseAt := range int64(2 * (len(want) - 1)) {
+		from, to := t.TempDir(), t.TempDir()
+		testkit.Must(t, os.CopyFS(from, os.DirFS(whole)))
+		logtest.Must(move(t.Context(), from, to, true))
+		var seen atomic.Int64
+		var back error
+		_, err := (&archive.Move{From: openAt(from), To: openAt(to), Progress: func(int64) {
+			if seen.Add(1) == pauseAt+1 {
+				back = errors.Join(os.Remove(openAt(from).Folder()+"/.moving"), os.Remove(openAt(to).Folder()+"/.moving"))
+				if back == nil {
+					_, back = move(t.Context(), to, from, false)
+				}
+			}
+		}}).Run(t.Context())
+		testkit.Must(t, back)
+		if got := objectsIn(t, from); err == nil || !maps.EqualFunc(got, want, bytes.Equal) {
+			t.Fatalf("paused at object %d, the first move gives %v, and the second one's place has %d of %d objects", pauseAt, err, len(got), len(want))
+		}
+	}
+}
+
+func TestAMoveTakesNoCopyInMemoryForOneOnADisk(t *testing.T) {
+	t.Parallel()
+	from, _ := disktest.Volatile(t)
+	linking, _ := disktest.Volatile(t)
+	testkit.Must(t, os.CopyFS(from, os.DirFS(oldPlace(t))))
+	want, memory := objectsIn(t, from), marktest.Dir(t)
+	testkit.Must(t, errors.Join(os.Mkdir(openAt(linking).Folder(), 0o700), os.Symlink(marktest.Dir(t), openAt(linking).Folder()+"/packs")))
+	for _, to := range []string{memory, linking} {
+		_, err := move(t.Context(), from, to, false)
+		testkit.WantError(t, err, bucket.ErrInMemory)
+		if openAt(to).Identify(t.Context()) == nil || !maps.EqualFunc(objectsIn(t, from), want, bytes.Equal) {
+			t.Fatalf("a move to %s has labelled it, or has changed the archive", to)
+		}
+		if m, err := move(t.Context(), from, to, true); err != nil || !m.InMemory {
+			t.Errorf("a copy to %s gives %+v, %v", to, m, err)
+		}
+	}
 }

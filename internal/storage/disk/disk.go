@@ -83,6 +83,13 @@ type Space struct {
 	FreeInodes, TotalInodes uint64 // both zero if their number has no limit
 	CopyOnWrite             bool   // writing over a file takes room
 	InMemory                bool   // a sync costs nothing
+	Lasting                 bool   // its files outlast a power cut, unlike those of tmpfs or of a Mem
+}
+
+// Lasts reports whether the files in a folder outlast a power cut. It is for the copy that would be deleted, so a folder that does not say counts.
+func Lasts(fsys FS, dir string) bool {
+	space, err := fsys.Space(dir)
+	return err != nil || space.Lasting
 }
 
 // IsFull reports whether err means that the disk or a quota is full.

@@ -43,13 +43,14 @@ func (OS) Space(dir string) (Space, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return Space{}, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
+	inMemory := uint32(stat.Type) == tmpfs || uint32(stat.Type) == ramfs
 	return Space{
 		Free: stat.Bavail * blockSize(&stat), Total: stat.Blocks * blockSize(&stat),
-		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)), InMemory: uint32(stat.Type) == tmpfs,
+		FreeInodes: stat.Ffree, TotalInodes: stat.Files, CopyOnWrite: copiesOnWrite(uint32(stat.Type)), InMemory: inMemory, Lasting: !inMemory,
 	}, nil
 }
 
-const tmpfs = 0x01021994
+const tmpfs, ramfs = 0x01021994, 0x858458f6
 
 // copiesOnWrite knows such file systems by the numbers that Linux gives them.
 func copiesOnWrite(kind uint32) bool {

@@ -1,13 +1,16 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"strings"
+	"syscall"
 
 	"tally/internal/storage/disk"
 )
@@ -39,27 +42,114 @@ func Lock(b Bucket, name string) (unlock func(), _ error) {
 	return func() { _ = lock.Close() }, nil // The file holds nothing.
 }
 
-// Remove durably deletes an object of a folder, or a folder within it that holds only unfinished files. It is only for an archive that is being moved.
-func Remove(ctx context.Context, b Bucket, name string) error {
+// emptying begins the name of the folder through which one Remover deletes.
+const emptying = ".emptying-"
+
+// ErrOusted means that a Remover may delete nothing more.
+var ErrOusted = errors.New("another tally archive move has taken over; let it finish, and then look at both places")
+
+// Remover deletes the objects of an archive that is being moved. It first renames each into a folder of its own, so it is
+// powerless once anybody has removed that folder. That needs no lock, and holds however long its process was paused.
+type Remover struct {
+	calls *detached
+	f     folder
+	own   string
+}
+
+// NewRemover becomes the only Remover of the objects in one folder of a bucket.
+func NewRemover(ctx context.Context, b Bucket, dir string) (*Remover, error) {
 	d, f, local := folderOf(b)
 	if !local {
-		return errors.New("nothing is deleted on a server")
+		return nil, errors.New("nothing is deleted on a server")
 	}
-	_, err := detach(ctx, d, func(context.Context) (any, error) {
-		files, _ := os.ReadDir(f.path(name)) // An object has none.
-		for _, file := range files {
-			if strings.HasPrefix(file.Name(), unfinished) { // A writer that still runs then fails, and keeps what it was saving.
-				_ = os.Remove(f.path(path.Join(name, file.Name()))) // Otherwise the folder stays.
-			}
-		}
-		if err := os.Remove(f.path(name)); errors.Is(err, fs.ErrNotExist) {
-			return nil, f.checkRoot()
-		} else if err != nil {
+	r := &Remover{d, f, path.Join(dir, emptying+rand.Text())}
+	return detach(ctx, d, func(context.Context) (*Remover, error) {
+		if err := os.Mkdir(f.path(r.own), 0o750); err != nil {
 			return nil, err
 		}
-		return nil, syncPath(f.path(path.Dir(name)))
+		return r, f.oust(dir, r.own)
+	})
+}
+
+// Oust ends the work of every Remover of a folder. Whatever is read there afterwards, none of them deletes.
+func Oust(ctx context.Context, b Bucket, dir string) error {
+	d, f, local := folderOf(b)
+	if !local {
+		return nil
+	}
+	_, err := detach(ctx, d, func(context.Context) (any, error) {
+		// A host may remember an earlier listing of a network folder, until it changes that folder itself.
+		if err := os.Mkdir(f.path(path.Join(dir, emptying+rand.Text())), 0o750); err != nil {
+			return nil, err
+		}
+		return nil, f.oust(dir, "")
 	})
 	return err
+}
+
+// oust deletes only what a Remover had found to have another copy.
+func (f folder) oust(dir, spared string) error {
+	files, err := os.ReadDir(f.path(dir))
+	for _, file := range files {
+		if name := path.Join(dir, file.Name()); strings.HasPrefix(file.Name(), emptying) && name != spared {
+			err = errors.Join(err, os.RemoveAll(f.path(name)))
+		}
+	}
+	return err
+}
+
+// Remove durably deletes an object. A crash may leave it in the Remover's folder, which the next one removes.
+func (r *Remover) Remove(ctx context.Context, name string) error {
+	_, err := detach(ctx, r.calls, func(context.Context) (any, error) {
+		taken := r.f.path(path.Join(r.own, rand.Text()))
+		if err := os.Rename(r.f.path(name), taken); err != nil {
+			if _, gone := os.Stat(r.f.path(r.own)); errors.Is(gone, fs.ErrNotExist) {
+				return nil, cmp.Or(r.f.checkRoot(), ErrOusted)
+			} else if errors.Is(err, fs.ErrNotExist) {
+				return nil, nil
+			}
+			return nil, err
+		}
+		return nil, errors.Join(os.RemoveAll(taken), syncPath(r.f.path(path.Dir(name))))
+	})
+	return err
+}
+
+// RemoveFolder deletes a folder, unless it holds anything but unfinished files.
+func (r *Remover) RemoveFolder(ctx context.Context, dir string) {
+	_, _ = detach(ctx, r.calls, func(context.Context) (any, error) { // The folder then stays.
+		files, _ := os.ReadDir(r.f.path(dir))
+		for _, file := range files {
+			if strings.HasPrefix(file.Name(), unfinished) { // A writer that still runs then fails, and keeps what it was saving.
+				_ = os.Remove(r.f.path(path.Join(dir, file.Name())))
+			}
+		}
+		if err := syscall.Rmdir(r.f.path(dir)); err != nil {
+			return nil, err
+		}
+		return nil, syncPath(r.f.path(path.Dir(dir)))
+	})
+}
+
+// Close removes the Remover's own folder.
+func (r *Remover) Close(ctx context.Context) { r.RemoveFolder(context.WithoutCancel(ctx), r.own) }
+
+// ErrInMemory means that a folder would not outlast a power cut.
+var ErrInMemory = errors.New("lies in memory, so it is no copy of what is on a disk")
+
+// CheckLasting refuses an object or a folder that lies in memory.
+func CheckLasting(ctx context.Context, b Bucket, name string) error {
+	d, f, local := folderOf(b)
+	if !local {
+		return nil
+	}
+	space, err := detach(ctx, d, func(context.Context) (disk.Space, error) { return disk.OS{}.Space(f.path(name)) })
+	if space.InMemory {
+		return fmt.Errorf("%s %w", f.path(name), ErrInMemory)
+	} else if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return f.explain(name, err)
 }
 
 // CheckApart refuses an object that is one and the same file in two folders, as it is behind a link.
