@@ -52,7 +52,8 @@ The exit code is 4 while a key that the folder has no record of is given to neit
 
 An upgrade to version 6 of the ledger lists the holds that have no reference, and exits with 4 until they have ended.
 If the ledger has forgotten references and kept nothing of them, it reads the whole log, and has the issuer log them as
-spent straight after the switch. Their owners can book no new reference in between.
+spent straight after the switch. Their owners can book no new reference in between. It exits with 4 while the bound
+dated is 0, under which it could keep none of them.
 
 It is safe to interrupt this command, and to run it again.`,
 		Example: `  tally upgrade finish
@@ -73,7 +74,8 @@ It is safe to interrupt this command, and to run it again.`,
 	command.Flags().StringSliceVar(&flags.Keep, "keep", nil, "the `NAME|SERIAL` of a key to list although the folder has no record of it")
 	command.Flags().StringSliceVar(&flags.Drop, "drop", nil, "the `NAME|SERIAL` of a key to leave off the list")
 	command.Flags().StringVar(&flags.issuer, "issuer", "", "the connection `settings` of the ledger's issuer, who logs forgotten references (default: your own)")
-	command.Flags().StringSliceVar(&flags.waived, "without-entries", nil, "go on although no node can serve the entries `FIRST-LAST`; a reference in them can then be paid again under a new date")
+	command.Flags().StringSliceVar(&flags.waived, "without-entries", nil, "go on although no node can serve the entries `FIRST-LAST`; a reference in them can then be paid again under a later date or none")
+	command.Flags().BoolVar(&flags.KeepForgetting, "keep-forgetting", false, "go on although the bound dated is 0; a forgotten reference can then be paid again under a later date or none")
 	return command
 }
 
@@ -246,6 +248,9 @@ func (a *app) bounds(ctx context.Context, o *operator.Operator, changes map[stri
 	}
 	if err != nil {
 		return err
+	}
+	if dated, set := changes["dated"]; set && dated == 0 {
+		fmt.Fprintln(a.stderr, "The ledger now forgets old dated references, and pays one again if it comes under a later date or none. Any other value of dated ends that.")
 	}
 	maps.Copy(bounds, changes)
 	return a.print(bounds, func(w io.Writer) {

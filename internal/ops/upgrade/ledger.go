@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ func (r *run) checkLedger(ctx context.Context) error {
 	options := convert.Options{Reader: r.reader, Patience: r.Timeout, Waived: r.Waived, Progress: r.Progress}
 	r.Forgotten = convert.NewTexts(options)
 	if r.InForce.Machine < 6 {
-		err = r.checkHolds(ctx, options)
+		err = cmp.Or(r.checkHolds(ctx, options), r.step(ctx, r.checkForgetting))
 	}
 	if err == nil {
 		err = r.readForgotten(ctx)
@@ -94,10 +95,21 @@ func (r *run) checkHolds(ctx context.Context, options convert.Options) error {
 	return err
 }
 
+// checkForgetting keeps the switch from ending a protection unasked. With the bound dated at 0, an earlier ledger refuses a
+// forgotten reference that comes again with no date. Version 6 books it, unless the bound lets the texts be kept.
+func (r *run) checkForgetting(ctx context.Context) error {
+	bounds, err := r.Cluster.Bounds(ctx)
+	if dated, set := bounds["dated"]; err == nil && set && dated == 0 && !r.KeepForgetting {
+		return fmt.Errorf("%w: the bound dated is 0, so the new ledger would pay a forgotten reference again when it comes with no date, which this one refuses; "+
+			"run tally bounds dated=268435456 first, and the upgrade reads those references from the log. To give that protection up, add --keep-forgetting", errUnconverted)
+	}
+	return err
+}
+
 func (r *run) readForgotten(ctx context.Context) error {
 	err := r.Forgotten.Read(ctx)
 	if errors.Is(err, convert.ErrHole) {
-		return fmt.Errorf("%w: %w, which may have forgotten references; put them back in the archive, or add --without-entries %s, and those references can be paid again under a new date",
+		return fmt.Errorf("%w: %w, which may have forgotten references; put them back in the archive, or add --without-entries %s, and those references can be paid again under a later date or none",
 			errUnconverted, err, r.Holes())
 	}
 	return err

@@ -35,6 +35,8 @@ type Request struct {
 	Keep, Drop []string
 	// Waived are entries that the upgrade may do without, if no node can serve them.
 	Waived []verify.Range
+	// KeepForgetting lets a ledger whose bound dated is 0 give up the references that it has forgotten.
+	KeepForgetting bool
 	// Progress is told how many entries have been read, and of how many.
 	Progress func(read, all uint64)
 }
