@@ -38,6 +38,8 @@ type NetCycle struct {
 	// SettleIn is as in the query. Unless it is nil, Legs settle the positions.
 	SettleIn *string
 	Legs     ledger.Legs
+	// SkipEarlier lets [Client.Settle] book an asset's first cycle though it does not start at index 0. No cycle can then settle the payments before it.
+	SkipEarlier bool
 }
 
 // entriesPerPart is how many one stream of the log reads. Hashing them is most of the work, so several streams run side by side.
@@ -216,6 +218,20 @@ func (r *Reader) netPart(ctx context.Context, netting *ledger.Netting, query Tai
 // ErrSettled means that a cycle does not start where its asset's last one ended. Some of it is settled, or it would skip payments.
 var ErrSettled = errors.New("the cycle is out of turn")
 
+// ErrSkips means that an asset's first cycle would leave the earlier payments unsettled for good. See [NetCycle].SkipEarlier.
+var ErrSkips = errors.New("the cycle would skip earlier payments")
+
+func (c *Client) checkFirst(ctx context.Context, cycle NetCycle) error {
+	if cycle.Since == 0 || cycle.SkipEarlier {
+		return nil
+	}
+	last, _, err := AskLedger[ledger.CycleState](ctx, c.Reader, ledger.CycleQuery(cycle.Asset), Freshness{Barrier: true})
+	if err == nil && last.Entry == 0 {
+		return fmt.Errorf("%w: it would be its asset's first and starts at index %d, so no cycle could settle those before it", ErrSkips, cycle.Since)
+	}
+	return err
+}
+
 // Settle books a cycle's legs under a reference, as the issuer. It is safe to call again, also after [ErrUnknown]: the ledger settles a cycle once.
 // If that was done before, the code is [ledger.Duplicate], and the Booking has only that and its Outcome.Entry.
 // After a refusal, give that Booking's Index as after.
@@ -225,7 +241,7 @@ func (c *Client) Settle(ctx context.Context, cycle NetCycle, reference ledger.Re
 	if cycle.SettleIn == nil {
 		return unknown, fmt.Errorf("%w: the cycle was netted with no asset to settle in", ErrInvalid)
 	}
-	if err := cmp.Or(invalid(reference.Check()), c.checkAssets(ctx, cycle.Asset, cycle.SettleIn)); err != nil {
+	if err := cmp.Or(invalid(reference.Check()), c.checkAssets(ctx, cycle.Asset, cycle.SettleIn), c.checkFirst(ctx, cycle)); err != nil {
 		return unknown, err
 	}
 	booking, err := c.Book(ctx, prepare, "")

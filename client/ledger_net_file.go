@@ -2,8 +2,10 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,7 +24,8 @@ import (
 // A cycle's file has a question and the nodes' answers, and states no result: whoever checks it works that out again.
 // spec/ledger-formats.md describes it.
 const (
-	cycleMagic = "tally cycle 1\n"
+	cycleMagic      = "tally cycle 2\n"
+	firstCycleMagic = "tally cycle 1\n" // whose head has no hash
 
 	frameHandovers = 'm'
 	frameHead      = 'h'
@@ -105,7 +108,8 @@ func (w *cycleWriter) write(frames []byte) error {
 
 func (w *cycleWriter) head(h cycleHead) error {
 	text, err := widejson.Marshal(h)
-	return cmp.Or(err, w.write(appendFrame(nil, frameHead, text)))
+	hash := sha256.Sum256(text)
+	return cmp.Or(err, w.write(appendFrame(nil, frameHead, append(text, hash[:]...))))
 }
 
 func (w *cycleWriter) accounts(page AccountsPage) error {
@@ -129,11 +133,13 @@ var ErrNotCycle = errors.New("not the file of a cycle")
 // CheckCycle works out a cycle's positions and legs from what [Reader.Net] saved, against the genesis alone.
 func CheckCycle(genesis verify.Genesis, file io.Reader) (NetCycle, error) {
 	c := cycleChecker{statementChecker: statementChecker{genesis: genesis}, in: bufio.NewReader(file)}
-	if magic, _ := c.in.Peek(len(cycleMagic)); string(magic) != cycleMagic {
+	magic, _ := c.in.Peek(len(cycleMagic))
+	hashed := string(magic) == cycleMagic
+	if !hashed && string(magic) != firstCycleMagic {
 		return NetCycle{}, ErrNotCycle
 	}
 	_, _ = c.in.Discard(len(cycleMagic)) // They are in the buffer.
-	if err := c.readHead(); err != nil {
+	if err := c.readHead(hashed); err != nil {
 		return NetCycle{}, unverified(err)
 	}
 	netting := c.head.netting()
@@ -196,8 +202,16 @@ func (c *cycleChecker) next(kind byte) ([]byte, error) {
 	}
 }
 
-func (c *cycleChecker) readHead() error {
+// readHead takes the question. Its hash shows an edit, since the same answers would prove another question too.
+func (c *cycleChecker) readHead(hashed bool) error {
 	body, err := c.next(frameHead)
+	if err == nil && hashed {
+		text := body[:max(0, len(body)-sha256.Size)]
+		if hash := sha256.Sum256(text); !bytes.Equal(hash[:], body[len(text):]) {
+			return errors.New("its head has been changed since tally net wrote it")
+		}
+		body = text
+	}
 	if err == nil {
 		err = widejson.UnmarshalStrict(body, &c.head)
 	}

@@ -2,11 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,13 +70,24 @@ func TestACyclesFileProvesItsPositionsAndNoOthers(t *testing.T) {
 		if got, err := check(slices.Concat(frames[:i], [][]byte{frame[:len(frame)-1]})...); err == nil {
 			t.Errorf("cut short in its part %d it gives %+v", i, got)
 		}
-		for at := 0; frame[0] != 'h' && at < len(frame); at += 1 + len(frame)/20 { // The head is the question, which the answer repeats.
+		for at := 0; at < len(frame); at += 1 + len(frame)/20 {
 			frame[at] ^= 1
 			if got, err := check(frames...); err == nil && !reflect.DeepEqual(got, cycle) {
 				t.Errorf("with byte %d of its part %d changed it gives %+v", at, i, got)
 			}
 			frame[at] ^= 1
 		}
+	}
+	for old, edited := range map[string]string{`"settle_in":"EUR"`: `"settle_in":"USD"`, `"asset":"C"`: `"asset":"D"`} {
+		if got, err := check(bytes.Replace(file.Bytes(), []byte(old), []byte(edited), 1)); !errors.Is(err, client.ErrUnverified) || !strings.Contains(err.Error(), "changed") {
+			t.Errorf("with %s it gives %+v: %v", edited, got, err)
+		}
+	}
+	head := slices.IndexFunc(frames, func(frame []byte) bool { return frame[0] == 'h' })
+	question := frames[head][5 : len(frames[head])-sha256.Size]
+	frames[0], frames[head] = []byte("tally cycle 1\n"), append(binary.BigEndian.AppendUint32([]byte{'h'}, uint32(len(question))), question...)
+	if got, err := check(frames...); err != nil || !reflect.DeepEqual(got, cycle) {
+		t.Errorf("in the first format it gives %+v: %v", got, err)
 	}
 	if _, err := b.alice.Net(b.Context(), query); !errors.Is(err, client.ErrDenied) {
 		t.Errorf("a member nets the cycle: %v", err)

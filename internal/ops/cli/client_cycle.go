@@ -132,11 +132,12 @@ func (a *app) settleCommand() *cobra.Command {
 	var reference ledger.Reference
 	var date, memo string
 	var after uint64
+	var skipEarlier bool
 	command := &cobra.Command{
 		Use:   "settle FILE",
 		Short: "Book the legs of a netted cycle, once (issuer)",
 		Long: `Check the proof that tally net saved, and book its legs together or not at all. Each account that pays needs a mandate for the issuer.
-An asset's cycles follow each other with no gap and no overlap, so running this again is always safe.`,
+An asset's cycles start at index 0, and follow each other with no gap and no overlap, so running this again is always safe.`,
 		Example: "  tally settle cycle-1.proof --reference CYCLE-1 --date 2027-01-05",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
@@ -154,6 +155,7 @@ An asset's cycles follow each other with no gap and no overlap, so running this 
 				}
 				ctx, cancel := a.deadline(command.Context())
 				defer cancel()
+				cycle.SkipEarlier = skipEarlier
 				booking, err := c.Settle(ctx, cycle, reference, after, memo)
 				return a.printSettlement(cycle, booking, err)
 			})
@@ -164,6 +166,7 @@ An asset's cycles follow each other with no gap and no overlap, so running this 
 	flags.StringVar(&date, "date", "", "the reference's `date` or RFC 3339 time")
 	flags.StringVar(&memo, "memo", "", "a `text` that every member of the cycle sees")
 	flags.Uint64Var(&after, "after", 0, "to try a refused reference again: the `index` of the entry that last refused it")
+	flags.BoolVar(&skipEarlier, "skip-earlier", false, "let the asset's first cycle start after index 0: all payments before it were settled in another way")
 	_ = command.MarkFlagRequired("reference")
 	return command
 }
@@ -173,6 +176,8 @@ func (a *app) printSettlement(cycle client.NetCycle, booking client.Booking, err
 	switch {
 	case errors.Is(err, client.ErrSettled):
 		return withExit(exitRefused, fmt.Errorf("%w. Nothing was moved; run tally net again with no --since", err))
+	case errors.Is(err, client.ErrSkips):
+		return withExit(exitRefused, fmt.Errorf("%w. Nothing was sent; run tally net again with no --since. If all earlier payments were settled in another way, add --skip-earlier", err))
 	case errors.Is(err, client.ErrUnknown):
 		return fmt.Errorf("%w\nRun the same command again, which is always safe", err)
 	case err != nil:
@@ -186,8 +191,8 @@ func (a *app) printSettlement(cycle client.NetCycle, booking client.Booking, err
 			booking.Index, where, result.Code, result.Code.Meaning(), booking.Index))
 	}
 	index, before := cmp.Or(result.Entry, booking.Index), result.Code == ledger.Duplicate
-	return a.print(map[string]any{"index": index, "duplicate": before, "since": cycle.Since, "until": cycle.Until}, func(w io.Writer) {
-		if fmt.Fprintf(w, "Entry %d has settled %s.\n", index, plain(cycle.String())); before {
+	return a.print(map[string]any{"index": index, "duplicate": before, "since": cycle.Since, "until": cycle.Until, "settle_in": cycle.SettleIn}, func(w io.Writer) {
+		if fmt.Fprintf(w, "Entry %d has settled %s, in %s.\n", index, plain(cycle.String()), plain(nameOfAsset(ledger.Asset{Code: *cycle.SettleIn}))); before {
 			fmt.Fprintln(w, "That was before, and nothing was moved now.")
 		}
 	})

@@ -32,7 +32,7 @@ func TestCyclesAreNettedProvedAndSettledOnce(t *testing.T) {
 	last := s.field("index", as("south", "transfer", "202", "201", "700")...)
 	s.want(1, "decimal places", "net", "--asset", "C", "--settle-in", "USD")
 	s.want(1, "no account holds", "net", "--asset", "CC")
-	s.want(1, "past the log's end", "net", "--asset", "C", "--until", "20270105")
+	s.want(1, "past the log's end", "net", "--asset", "C", "--until", "index:20270105")
 	s.want(1, "reader role", as("north", "net", "--asset", "C")...)
 	first, args := net("first", "--until", time.Now().Add(time.Second).Format(time.RFC3339Nano))
 	if out := s.want(0, "-200", args...); out != s.MustRun("verify", first) {
@@ -47,6 +47,7 @@ func TestCyclesAreNettedProvedAndSettledOnce(t *testing.T) {
 	if out.Code != 4 || !strings.Contains(out.Stderr, "of EUR from 101 to 102 of south: overdraft") {
 		t.Fatalf("while north lacks the funds: %+v", out)
 	}
+	s.MustFail(4, []string{"settle", overlapping, "--reference", "SKIPS"}, "no cycle could settle those before it", "--skip-earlier")
 	s.MustRun("transfer", "3", "101", "150")
 	words := strings.Fields(out.Stderr)
 	s.want(0, "has settled", append(settle, "--after", words[len(words)-1])...)
@@ -76,4 +77,13 @@ func TestCyclesAreNettedProvedAndSettledOnce(t *testing.T) {
 	s.want(0, `"CYCLE-1"`, as("north", "statement", "101")...)
 	prepared := regexp.MustCompile(`prepared in entry (\d+)`).FindStringSubmatch(s.MustRun(as("north", "history", "101")...))[1]
 	s.want(1, "reader role", as("north", "entry", prepared)...)
+}
+
+func TestAFirstCycleSkipsEarlierPaymentsIfAsked(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--issuing", "--asset", "C", "--decimals", "0")
+	since, path := s.field("index", "open", "3", "--issuing", "--asset", "EUR", "--decimals", "0"), filepath.Join(s.dir, "first")
+	s.MustRun("net", "--asset", "C", "--settle-in", "EUR", "--since", since, "--output", path)
+	s.want(0, ", in EUR.", "settle", path, "--reference", "CYCLE-1", "--skip-earlier")
+	s.want(0, "nothing was moved now", "settle", path, "--reference", "CYCLE-1")
 }
