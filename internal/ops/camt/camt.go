@@ -122,11 +122,17 @@ func (s *Statement) Add(m client.Movement, description, memo string) (err error)
 			d.Parties.Debtor, d.Parties.Creditor = d.Parties.Creditor, d.Parties.Debtor
 		}
 	}
-	// A reference that was cut short could pass for another.
-	if _, reference := ledger.Unwrap(m.Step.Command); utf8.RuneCountInString(reference.Text) > maxID {
-		d.Note = reference.Text
-	} else if reference.Text != "" {
-		d.EndToEndID = reference.Text
+	reference := ledger.ReferenceOf(m.Step.Command)
+	if back, isReturn := plainOf(m.Step.Command).(ledger.Return); isReturn { // It goes by its payment's id and family, so that a program can match the two.
+		reference, e.SubFamily, d.Return = back.Payment.Reference.Text, "RRTN", &returned{"NARR", "a return of the payment with this reference"}
+		if e.Family = "ICDT"; m.Step.Change < 0 {
+			e.Family = "RCDT"
+		}
+	}
+	if utf8.RuneCountInString(reference) > maxID { // One that was cut short could pass for another.
+		d.Note = reference
+	} else if reference != "" {
+		d.EndToEndID = reference
 	}
 	if memo != "" {
 		d.Remittance = &remittance{lines(memo, maxLine)}
@@ -136,6 +142,11 @@ func (s *Statement) Add(m client.Movement, description, memo string) (err error)
 	}
 	e.Note = fmt.Sprintf("%.*s", maxNote, description)
 	return writeLine(s.entries, "Ntry", e)
+}
+
+func plainOf(c ledger.Command) ledger.Command {
+	plain, _ := ledger.Unwrap(c)
+	return plain
 }
 
 func writeLine(w *bufio.Writer, name string, value any) error {
@@ -167,7 +178,11 @@ func (s *Statement) Finish(out io.Writer, cluster verify.ClusterID, summary clie
 	id, own := hash[:16], s.accountOf(s.account)
 	own.Currency = s.asset.Code
 	w := bufio.NewWriter(out)
-	fmt.Fprintf(w, head, id, now.UTC().Format(timeLayout), opened.Format(timeLayout), closed.Format(timeLayout))
+	fmt.Fprintf(w, head, id, now.UTC().Format(timeLayout))
+	// Entries on both sides of an index may have one time, so only a range that was proved by its times claims a period.
+	if !summary.UntilTime.IsZero() && (!summary.SinceTime.IsZero() || summary.Since == 0) {
+		fmt.Fprintf(w, period, opened.Format(timeLayout), closed.Format(timeLayout))
+	}
 	if err := cmp.Or(writeLine(w, "Acct", own), writeLine(w, "Bal", opening), writeLine(w, "Bal", closing)); err != nil {
 		return err
 	} else if _, err := io.Copy(w, s.spool); err != nil {

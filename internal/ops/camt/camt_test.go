@@ -2,6 +2,7 @@ package camt
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -58,6 +59,40 @@ func TestWhatTheSchemaCannotHoldIsRefused(t *testing.T) {
 		}
 		if !strings.Contains(fmt.Sprint(err), c.want) || err != nil && out.Len() > 0 {
 			t.Errorf("%+v gives %v, and %d bytes", c, err, out.Len())
+		}
+	}
+}
+
+func TestAPostAndAReturnHaveTheReferenceThatTheyName(t *testing.T) {
+	back := ledger.Return{Payment: ledger.Payment{Reference: ledger.Reference{Text: "INV-1"}}}
+	for want, command := range map[string]ledger.Command{
+		"<SubFmlyCd>BOOK<.*<EndToEndId>ORDER-2<":                  ledger.Post{Hold: ledger.HoldID{Reference: "ORDER-2"}},
+		"<SubFmlyCd>RRTN<.*<EndToEndId>INV-1<.*<RtrInf>":          back,
+		"<Cd>ICDT</Cd><SubFmlyCd>RRTN<.*<EndToEndId>INV-1<.*<Rtr": ledger.Referenced{Reference: ledger.Reference{Text: "its own"}, Command: back},
+	} {
+		s, now := logtest.Must(New(7, ledger.Asset{Code: "EUR", Defined: true}, noIBAN)), time.Unix(1e9, 0)
+		defer s.Close()
+		var out strings.Builder
+		testkit.Must(t, s.Add(client.Movement{Step: ledger.Step{Command: command, Change: 5}}, "", ""))
+		testkit.Must(t, s.Finish(&out, verify.ClusterID{}, client.StatementSummary{}, now, now))
+		if !regexp.MustCompile(want).MatchString(out.String()) {
+			t.Errorf("want %s in:\n%s", want, &out)
+		}
+	}
+}
+
+func TestOnlyARangeOfTimesClaimsAPeriod(t *testing.T) {
+	day := time.Unix(1e9, 0)
+	for summary, claims := range map[client.StatementSummary]bool{
+		{Until: 9}: false, {Since: 3, SinceTime: day, Until: 9}: false, {Since: 3, Until: 9, UntilTime: day}: false,
+		{Until: 9, UntilTime: day}: true, {Since: 3, SinceTime: day, Until: 9, UntilTime: day.Add(time.Hour)}: true,
+	} {
+		s := logtest.Must(New(7, ledger.Asset{Code: "EUR", Defined: true}, noIBAN))
+		defer s.Close()
+		var out strings.Builder
+		testkit.Must(t, s.Finish(&out, verify.ClusterID{}, summary, day, day))
+		if strings.Contains(out.String(), "<FrToDt>") != claims {
+			t.Errorf("%+v gives:\n%s", summary, &out)
 		}
 	}
 }

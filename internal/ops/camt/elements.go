@@ -7,9 +7,10 @@ import "encoding/xml"
 const (
 	head = xml.Header + `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08"><BkToCstmrStmt>
 <GrpHdr><MsgId>%[1]x</MsgId><CreDtTm>%[2]s</CreDtTm></GrpHdr>
-<Stmt><Id>%[1]x</Id><CreDtTm>%[2]s</CreDtTm><FrToDt><FrDtTm>%[3]s</FrDtTm><ToDtTm>%[4]s</ToDtTm></FrToDt>
+<Stmt><Id>%[1]x</Id><CreDtTm>%[2]s</CreDtTm>
 `
-	tail = `<AddtlStmtInf>The log from index %d up to, and without, index %d</AddtlStmtInf></Stmt>
+	period = "<FrToDt><FrDtTm>%s</FrDtTm><ToDtTm>%s</ToDtTm></FrToDt>\n"
+	tail   = `<AddtlStmtInf>The log from index %d up to, and without, index %d</AddtlStmtInf></Stmt>
 </BkToCstmrStmt></Document>
 `
 )
@@ -62,7 +63,13 @@ type details struct {
 	Side       string      `xml:"CdtDbtInd"`
 	Parties    *parties    `xml:"RltdPties"`
 	Remittance *remittance `xml:"RmtInf"`
+	Return     *returned   `xml:"RtrInf"`
 	Note       string      `xml:"AddtlTxInf,omitempty"`
+}
+
+type returned struct {
+	Reason string `xml:"Rsn>Cd"`
+	Note   string `xml:"AddtlInf"`
 }
 
 type parties struct {

@@ -99,6 +99,7 @@ func TestACamtStatementClaimsNoTimeThatItHasNotRead(t *testing.T) {
 	s.MustRun("open", "10", "--issuing", "--asset", "EUR", "--decimals", "2")
 	left := s.Voters[0]
 	s.MustRun("statement", "10", "--node", left.Address) // It now has a state that proves the account.
+	s.want(0, "<ToDtTm>", "statement", "10", "--camt")
 	s.Voters[1].Stop()
 	s.Voters[2].Stop()
 	var got struct {

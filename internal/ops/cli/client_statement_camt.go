@@ -24,6 +24,9 @@ func (a *app) writeCamt(ctx context.Context, r *client.Reader, query client.Stat
 		return summary, err
 	}
 	defer statement.Close()
+	if query.Until == nil && fresh.Barrier && !at.LogTime.IsZero() && query.Since.Time.Before(at.LogTime) {
+		query.Until = &client.Point{Time: at.LogTime.Add(time.Millisecond)} // Only an end that is a time is proved to be one.
+	}
 	summary, err = a.readStatement(ctx, r, query, fresh, func(m client.Movement) error { return statement.Add(m, summarizeMovement(m), statementMemo(m)) })
 	if err != nil {
 		return summary, err
