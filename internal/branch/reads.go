@@ -141,8 +141,10 @@ func (s ledgerReads) SeekHistory(ctx context.Context, request *tallyv1.SeekHisto
 // FindTime gives the index after the last of the owner's entries that the books have from before a time.
 func (s ledgerReads) FindTime(ctx context.Context, request *tallyv1.FindTimeRequest) (response *tallyv1.FindTimeResponse, err error) {
 	ms := request.GetTimeMs()
-	if ms <= 0 || time.Until(time.UnixMilli(ms)) > maxWait {
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v is no time of the log's, or has not come yet", time.UnixMilli(ms).UTC())
+	if now := time.Now().UnixMilli(); ms <= 0 {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "%v is no time of the log's", time.UnixMilli(ms).UTC())
+	} else if ms > now+maxWait.Milliseconds() {
+		return nil, api.NotYet(ms, now)
 	}
 	err = s.readAccount(ctx, demand{time: ms}, request.Account, func(v *books.View, a ledger.Account) error {
 		last, found, err := v.LastBefore(ms)

@@ -132,6 +132,7 @@ func TestAStatementProvesItsBalancesAndOverwritesNothingUnasked(t *testing.T) {
 	s.want(0, "balance of 7", "balance", "2", "--before", last)
 	s.want(4, "not open", "balance", "2", "--before", "2020-01-01")
 	s.want(1, "has not come yet", "balance", "2", "--before", "2999-01-01")
+	s.want(3, "has not come yet", "balance", "2", "--before", time.Now().Add(time.Hour).Format(time.RFC3339), "--timeout", "3s")
 }
 
 func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {
