@@ -24,7 +24,7 @@ func TestAnOutdatedClusterIsReadAndEndsItsHoldsButPaysOnlyAfterItsUpgrade(t *tes
 	}
 	c.MustRun("balance", "2")
 	c.AwaitFailure(5, []string{"transfer", "1", "2", "7", "--minor-units", "--timeout", "2s"}, "tally upgrade finish")
-	c.MustRun("void", fmt.Sprint(hold.Index))
+	c.MustRun("void", fmt.Sprint(hold.Index), "--by-index")
 	c.MustRun("upgrade", "finish")
 	c.MustRun("transfer", "1", "2", "7")
 	if got := logtest.Must(c.Client("admin").Balance(c.Context(), 2, client.Freshness{Barrier: true})); got.Balance != 7 {

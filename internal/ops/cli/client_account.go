@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tally/client"
 	"tally/internal/api/ledgerfields"
+	"tally/internal/ops/standing"
 	"tally/ledger"
 )
 
@@ -22,7 +24,11 @@ func (f *pointFlag) Type() string   { return "place" }
 func (f *pointFlag) String() string { return "" }
 
 func (f *pointFlag) Set(text string) error {
-	if index, err := strconv.ParseUint(text, 10, 64); err == nil {
+	digits, marked := strings.CutPrefix(text, "index:")
+	if index, err := strconv.ParseUint(digits, 10, 64); err == nil {
+		if day, isDate := asBareDate(digits); isDate && !marked {
+			return fmt.Errorf("that could be a date or an index; write a date as %s, or an index as index:%d", day.Format(time.DateOnly), index)
+		}
 		f.point = &client.Point{Index: index}
 		return nil
 	}
@@ -32,6 +38,12 @@ func (f *pointFlag) Set(text string) error {
 	}
 	f.point = &client.Point{Time: date}
 	return nil
+}
+
+// asBareDate reads a year, a month or a day of our time that is written with no hyphens.
+func asBareDate(digits string) (_ time.Time, isDate bool) {
+	day, err := time.Parse("20060102"[:min(len(digits), 8)], digits)
+	return day, err == nil && day.Year() >= 2020 && day.Year() < 2060
 }
 
 func (a *app) balanceCommand() *cobra.Command {
@@ -147,12 +159,18 @@ ledger has forgotten the references of that date and cannot know, and 10 if a co
 				}
 			}
 			return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
-				found, err := findBookedOrWaiting(ctx, r, submitter, reference, fresh)
-				if errors.Is(err, client.ErrForgotten) {
+				now, err := standing.Of(ctx, r, submitter, reference, fresh)
+				switch {
+				case errors.Is(err, client.ErrForgotten):
 					return withExit(exitUnknown, err)
-				} else if err != nil {
+				case err != nil:
 					return err
+				case now.State == standing.Waiting:
+					return errWaits(now.Entry)
+				case now.State == standing.Unbooked:
+					return now.Absence
 				}
+				found := now.Booking
 				_, err = a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
 				booked, _ := ledger.ParseCommand(found.Entry.Command)
 				if _, under := ledger.Unwrap(booked); date != "" && under.Date.UnixMilli() != reference.Date.UnixMilli() {
@@ -181,7 +199,7 @@ func (a *app) findHoldCommand() *cobra.Command {
 		return a.read(command, &f, func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
 			h, verified, err := r.Hold(ctx, id, fresh)
 			if errors.Is(err, client.ErrNotFound) && id.Reference == "" {
-				return fmt.Errorf("hold %v: %w. %s", id, err, takenForIndex)
+				return fmt.Errorf("hold %v: %w. %s", id, err, onlyOldHolds)
 			} else if err != nil {
 				return fmt.Errorf("hold %v: %w", id, err)
 			}

@@ -18,14 +18,6 @@ import (
 	"tally/verify"
 )
 
-// exitWaiting means that the command is saved, and has moved nothing yet.
-const exitWaiting = 10
-
-func (v entryView) waiting() error {
-	return withExit(exitWaiting, fmt.Errorf("the command has moved nothing yet: it waits in entry %d, until its approver runs: tally approve %d\n"+
-		"To learn its outcome, send it again with the same reference", v.FirstEntry, v.FirstEntry))
-}
-
 func (a *app) approverCommand() *cobra.Command {
 	var rule ledger.Approver
 	var over string
@@ -148,9 +140,8 @@ func (a *app) approveCommand() *cobra.Command {
 			}
 			var approval ledger.Approve
 			err = a.read(command, new(readFlags), func(ctx context.Context, r *client.Reader, fresh client.Freshness) error {
-				if history := r.Trust().History(); !readin.Shared(history, max(index, index+1), readIn) {
-					return fmt.Errorf("%w: entry %d may be another command here than where you read it. Look at it again with tally approvals, and then add --read-in %v",
-						client.ErrInvalid, index, history.Cluster())
+				if err := checkWaitingIndex(r.Trust().History(), index, readIn); err != nil {
+					return err
 				}
 				found, err := r.Entry(ctx, index, fresh)
 				if errors.Is(err, client.ErrDenied) {
@@ -195,25 +186,25 @@ func savedApproval(ctx context.Context, r *client.Reader, id string, index uint6
 }
 
 func (a *app) rejectCommand() *cobra.Command {
-	return a.ledgerCommand(&cobra.Command{
+	var readIn verify.ClusterID
+	command := a.ledgerCommand(&cobra.Command{
 		Use: "reject ENTRY", Short: "End the wait of a command, as its approver or its sender", Example: `  tally reject 57 --memo "wrong account"`,
-	}, cobra.ExactArgs(1), func(p *arguments) ledger.Command { return ledger.Reject{Entry: p.number(0, "ENTRY")} })
+	}, cobra.ExactArgs(1), func(p *arguments) ledger.Command {
+		index := p.number(0, "ENTRY")
+		p.prepare = func() error {
+			return a.withReader("", func(r *client.Reader) error { return checkWaitingIndex(r.Trust().History(), index, readIn) })
+		}
+		return ledger.Reject{Entry: index}
+	})
+	addReadInFlag(command, &readIn)
+	return command
 }
 
-// findBookedOrWaiting does not call a reference unbooked while an approver may still book it.
-func findBookedOrWaiting(ctx context.Context, r *client.Reader, submitter string, reference ledger.Reference, fresh client.Freshness) (client.Found, error) {
-	found, absent := r.FindReference(ctx, submitter, reference, fresh)
-	if !isAny(absent, client.ErrNotFound, client.ErrForgotten) {
-		return found, absent
+// checkWaitingIndex refuses an index that a successor may have given to another command than the one that was read.
+func checkWaitingIndex(history *verify.History, index uint64, readIn verify.ClusterID) error {
+	if !readin.Shared(history, max(index, index+1), readIn) {
+		return fmt.Errorf("%w: entry %d may be another command here than where you read it. Look at it again with tally approvals, and then add --read-in %v",
+			client.ErrInvalid, index, history.Cluster())
 	}
-	switch entry, verified, err := r.WaitOf(ctx, submitter, reference.Text, fresh); {
-	case errors.Is(err, client.ErrInvalid): // Nothing waits before version 6 of the ledger.
-		return found, absent
-	case err != nil:
-		return found, fmt.Errorf("the reference was not found, and whether it waits for approval is not known: %w", err)
-	case entry != 0:
-		return found, entryView{FirstEntry: entry}.waiting()
-	default: // It may have been approved between the two reads.
-		return r.FindReference(ctx, submitter, reference, client.Freshness{MinIndex: max(fresh.MinIndex, verified.Index)})
-	}
+	return nil
 }

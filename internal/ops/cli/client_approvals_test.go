@@ -75,3 +75,47 @@ func TestALineThatWasApprovedIsNotListedAsUnpaid(t *testing.T) {
 	s.MustRun("approve", entries[1][1], "--connection", s.UserDir("carol"))
 	s.MustFail(4, []string{"batch", "unpaid", file, "--batch", "may"}, "has paid all its lines")
 }
+
+func TestEveryCommandSaysHowAPaymentStandsNow(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"carol"}})
+	carol := func(args ...string) { s.MustRun(append(args, "--connection", s.UserDir("carol"))...) }
+	waits := func(args ...string) (entry string) {
+		return regexp.MustCompile(`waits in entry (\d+)`).FindStringSubmatch(s.Run(args...).Stderr)[1]
+	}
+	pay := func(reference, amount string, flags ...string) []string {
+		return append([]string{"transfer", "1", "2", amount, "--reference", reference}, flags...)
+	}
+	s.MustRun("open", "2")
+	s.MustRun("approver", "1", "carol", "--over", "10")
+
+	for reference, flags := range map[string][]string{"with an id": {"--id", client.NewID().String()}, "without": nil} {
+		receipt := filepath.Join(s.dir, reference)
+		send := pay(reference, "50", append(flags, "--receipt", receipt)...)
+		entry := waits(send...)
+		s.want(10, "waits in entry "+entry, send...)
+		if out := s.Run(pay(reference, "60")...); out.Code != 4 || !strings.Contains(out.Stderr, "tally reject "+entry) || strings.Contains(out.Stderr, "was booked") {
+			t.Errorf("another amount, while the first only waits: %+v", out)
+		}
+		carol("approve", entry)
+		for range 2 {
+			s.MustRun(send...)
+			s.MustRun("verify", receipt)
+		}
+		if flags != nil {
+			s.want(0, "approve what admin sent", "lookup", flags[1])
+		}
+		s.want(4, "was booked", pay(reference, "60")...)
+	}
+	s.wantBalance(2, 100)
+
+	id := client.NewID().String()
+	carol("reject", waits(pay("rejected", "50", "--id", id)...))
+	s.want(4, "was rejected", pay("rejected", "50", "--id", id)...)
+	s.want(4, "was rejected", "lookup", id)
+
+	id = client.NewID().String()
+	refusal := regexp.MustCompile(`--after (\d+)`).FindStringSubmatch(s.Run("transfer", "1", "3", "5", "--reference", "refused", "--id", id).Stderr)[1]
+	s.MustRun("open", "3")
+	s.MustRun("transfer", "1", "3", "5", "--reference", "refused", "--after", refusal)
+	s.want(4, "A later try has paid it", "lookup", id)
+}

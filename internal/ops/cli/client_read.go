@@ -51,7 +51,8 @@ func (a *app) lookupCommand() *cobra.Command {
 		Use:   "lookup ID",
 		Short: "Find a command by its id",
 		Long: `Find a command by its id. The exit code is 0 if it is saved and was not refused. It is 4 if the ledger refused it,
-or if it never will be in the log. It is 5 if it is not there and may still be saved: send it again with the same --id.`,
+or if it never will be in the log. It is 5 if it is not there and may still be saved: send it again with the same --id.
+It is 10 while it waits for its approver. Once it is approved, the approval's entry is shown.`,
 		Example: "  tally lookup 01943b2e-7c10-7a55-9d0e-3f6f1c2b8a41",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -66,11 +67,13 @@ or if it never will be in the log. It is 5 if it is not there and may still be s
 				} else if err != nil {
 					return err
 				}
-				view, err := a.showRecord(ctx, r, found.Record, &found.Verified, receipt)
-				if view.refused() {
-					return errors.Join(view.refusal(), err)
+				now := fateOf(ctx, r, found.Record, false, afterBarrier)
+				verified := &found.Verified
+				if now.record.Index != found.Index {
+					verified = nil // That is of the entry that waited.
 				}
-				return err
+				_, err = a.showRecord(ctx, r, now.record, verified, receipt)
+				return errors.Join(now.unpaid, err)
 			})
 		},
 	})

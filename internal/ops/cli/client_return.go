@@ -19,25 +19,30 @@ const maxSearched = 200_000
 
 func (a *app) returnCommand() *cobra.Command {
 	var submitter string
+	var byIndex bool
 	var back ledger.Return
 	var readIn verify.ClusterID
 	command := &cobra.Command{
 		Use:   "return ACCOUNT PAYMENT AMOUNT",
 		Short: "Pay back all or part of a payment",
 		Long: `Pay back a transfer that was booked under a reference. ACCOUNT is your end of it.
-PAYMENT is its reference, with --submitter, or else its index in tally history.
+PAYMENT is its reference, with --submitter, or its index in tally history, with --by-index.
 The payee may return any payment, and the payer one that the payee collected under a mandate.`,
 		Example: "  tally return 101 INV-17 2.50 --submitter alice",
 	}
 	command.Flags().StringVar(&submitter, "submitter", "", "the `name` that booked the payment under the reference PAYMENT")
+	command.Flags().BoolVar(&byIndex, "by-index", false, "PAYMENT is the index of the payment's entry")
 	addReadInFlag(command, &readIn)
+	command.MarkFlagsMutuallyExclusive("submitter", "by-index")
 	command.MarkFlagsMutuallyExclusive("submitter", "read-in")
 	return a.ledgerCommand(addAmountFlags(command, &back.Asset), cobra.ExactArgs(3), func(p *arguments) ledger.Command {
 		account := p.number(0, "ACCOUNT")
 		back.Amount = p.amount(p.args[2], "AMOUNT", back.Asset, assetOfAccount(account))
-		entry, isIndex := asIndex(p.args[1])
-		if submitter == "" && !isIndex {
-			p.err = cmp.Or(p.err, usageError("two names may use the reference %q, so say who booked the payment with --submitter", p.args[1]))
+		var entry uint64
+		if byIndex {
+			entry = p.number(1, "PAYMENT")
+		} else if submitter == "" {
+			p.err = cmp.Or(p.err, usageError("two names may use the reference %q, so say who booked the payment with --submitter. For an entry's index, add --by-index", p.args[1]))
 		}
 		if p.err != nil {
 			return back
@@ -100,5 +105,5 @@ func (a *app) paymentUnder(ctx context.Context, r *client.Reader, account uint64
 		query.Start, fresh, searched = page.Next, client.Freshness{}, searched+len(page.Movements)
 	}
 	return none, fmt.Errorf("the last %d movements of account %d have no transfer that %s booked under the reference %q; "+
-		"if it is older, give its index, which tally find reference tells its submitter", maxSearched, account, submitter, text)
+		"if it is older, give --by-index and its index, which tally find reference tells its submitter", maxSearched, account, submitter, text)
 }

@@ -30,3 +30,23 @@ func TestAReturnTakesNoPaddedReferenceForAnIndex(t *testing.T) {
 	s.want(2, "--submitter", "return", "2", "000"+index, "5")
 	s.wantBalance(2, 5)
 }
+
+func TestAReturnTakesNoInvoiceNumberForAnIndex(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2")
+	index := s.field("index", "transfer", "1", "2", "5", "--reference", "another")
+	s.MustRun("transfer", "1", "2", "7", "--reference", index)
+	s.MustFail(2, []string{"return", "2", index, "5"}, "--submitter", "--by-index")
+	s.wantBalance(2, 12)
+}
+
+func TestANumberThatReadsAsADateIsNotTakenForAnIndex(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	for _, date := range []string{"2027", "202701", "20270101"} {
+		for _, read := range [][]string{{"statement", "1", "--since"}, {"balance", "1", "--before"}, {"net", "--until"}} {
+			s.MustFail(2, append(read, date), "2027-01-01", "index:"+date)
+		}
+	}
+	s.MustRun("open", "2")
+	s.want(0, "balance of 0", "balance", "2", "--before", "index:"+s.field("index", "transfer", "1", "2", "5"))
+}

@@ -41,16 +41,21 @@ func (a *app) holdCommand() *cobra.Command {
 }
 
 // addHoldFlag returns what reads the argument HOLD. A hold from before version 4 of the ledger may have no name but
-// its index, so a reference that is written as an index would be needs a flag. To guess could post another hold.
+// its index, so a number needs a flag that says which it is. To guess could post another hold.
 func addHoldFlag(command *cobra.Command) func(*arguments) ledger.HoldID {
-	byReference := command.Flags().Bool("by-reference", false, "HOLD is the hold's reference though it is a number, and not the index of an older hold's entry")
+	byReference := command.Flags().Bool("by-reference", false, "HOLD is the hold's reference, though it is a number")
+	byIndex := command.Flags().Bool("by-index", false, "HOLD is the index of the entry that placed a hold before version 4 of the ledger")
 	placer := command.Flags().String("placer", "", "the `name` that placed the hold under that reference (default yours)")
+	command.MarkFlagsMutuallyExclusive("by-index", "by-reference")
+	command.MarkFlagsMutuallyExclusive("by-index", "placer")
 	return func(p *arguments) ledger.HoldID {
-		if p.args[0] == "" {
+		switch word := p.args[0]; {
+		case *byIndex:
+			return ledger.HoldID{Index: p.number(0, "HOLD")}
+		case word == "":
 			p.err = usageError("HOLD is the hold's reference, and cannot be empty")
-		}
-		if index, isIndex := asIndex(p.args[0]); isIndex && !*byReference && *placer == "" {
-			return ledger.HoldID{Index: index}
+		case looksLikeIndex(word) && !*byReference && *placer == "":
+			p.err = usageError("%s could be a reference or an index. If it is the hold's reference, add --by-reference. If it is an older hold's index, add --by-index", word)
 		}
 		return ledger.HoldID{Reference: p.args[0], Placer: cmp.Or(verify.Owner(*placer), *placer)} // "+x" must not pass for no placer.
 	}
@@ -67,7 +72,7 @@ func (a *app) addEndedHoldFlags(command *cobra.Command) func(*arguments) ledger.
 			p.readIn = readIn
 			p.err = a.withReader("", func(r *client.Reader) error { // The client would refuse it too, but in the words of a program.
 				if err := readin.CheckHold(r.Trust().History(), ledger.Void{Hold: id}.Encode(), readIn, "--read-in"); err != nil {
-					return fmt.Errorf("%w: %w. %s", client.ErrInvalid, err, takenForIndex)
+					return fmt.Errorf("%w: %w", client.ErrInvalid, err)
 				}
 				return nil
 			})
@@ -76,13 +81,13 @@ func (a *app) addEndedHoldFlags(command *cobra.Command) func(*arguments) ledger.
 	}
 }
 
-// asIndex reads an argument that is an index or a reference. One with a leading zero is a reference.
-func asIndex(word string) (_ uint64, isIndex bool) {
+// looksLikeIndex is false for a number with a leading zero, since no index is written so.
+func looksLikeIndex(word string) bool {
 	index, _ := strconv.ParseUint(word, 10, 64)
-	return index, strconv.FormatUint(index, 10) == word
+	return strconv.FormatUint(index, 10) == word
 }
 
-const takenForIndex = "A number is taken for an index, which names only a hold from before version 4 of the ledger, and ends none after tally upgrade finish. If it is the hold's reference, add --by-reference"
+const onlyOldHolds = "An index names only a hold from before version 4 of the ledger, and ends none after tally upgrade finish. Give the hold's reference"
 
 func (a *app) postCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -18,8 +18,10 @@ func TestHoldsAndPaymentsAreNamedByTheirReferences(t *testing.T) {
 	index := s.field("index", "hold", "1", "2", "9", "--for", "1h", "--reference", "ORDER-9")
 	s.MustRun("hold", "1", "2", "9", "--for", "1h", "--reference", "000417")
 	s.want(0, "reserves 9", "find", "hold", "ORDER-9")
-	s.MustFail(4, []string{"post", index, "5"}, "no_hold", "--by-reference")
-	s.want(4, "--by-reference", "find", "hold", "417")
+	s.MustFail(4, []string{"post", index, "5", "--by-index"}, "no_hold", "Give the hold's reference")
+	for _, guess := range [][]string{{"post", index, "5"}, {"void", index}, {"find", "hold", "417"}} {
+		s.MustFail(2, guess, "--by-reference", "--by-index")
+	}
 	s.want(0, "reserves 9", "find", "hold", "000417")
 	s.want(4, "no_hold", "void", "ORDER-9", "--placer", "bob")
 	s.MustRun("post", "ORDER-9", "5")
@@ -32,7 +34,7 @@ func TestHoldsAndPaymentsAreNamedByTheirReferences(t *testing.T) {
 	s.want(4, "has no transfer", "return", "2", "INV-18", "1", "--submitter", "bob")
 	s.MustRun("return", "2", "17", "25", "--submitter", "admin")
 	s.want(4, "over_limit", "return", "2", "17", "6", "--submitter", "admin")
-	s.MustRun("return", "2", index, "20")
+	s.MustRun("return", "2", index, "20", "--by-index")
 	s.wantBalance(2, 10)
 }
 

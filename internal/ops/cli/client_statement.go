@@ -107,7 +107,7 @@ func checkStatementFlags(query client.StatementQuery, extension string) error {
 	return nil
 }
 
-// checkInLog refuses a flag's index if it is past the log's end, as a date without its hyphens is.
+// checkInLog refuses a flag's index if it is past the log's end, as a Unix time may be.
 func (a *app) checkInLog(ctx context.Context, r *client.Reader, flag string, at *client.Point) error {
 	if at == nil || at.Index == 0 {
 		return nil
@@ -119,11 +119,7 @@ func (a *app) checkInLog(ctx context.Context, r *client.Reader, flag string, at 
 		c, err = r.Certificate(ctx, client.Freshness{Barrier: true})
 	}
 	if err == nil && at.Index > c.Size {
-		date := "YYYY-MM-DD"
-		if day, err := time.Parse("20060102", strconv.FormatUint(at.Index, 10)); err == nil {
-			date = day.Format(time.DateOnly)
-		}
-		return usageError("%s %d is an index past the log's end at %d; write a date as %s", flag, at.Index, c.Size, date)
+		return usageError("%s %d is an index past the log's end at %d; write a date as YYYY-MM-DD", flag, at.Index, c.Size)
 	}
 	return nil // The read itself outlasts an outage, or reports it.
 }
@@ -167,14 +163,13 @@ func writeStatementRow(w *bufio.Writer, m client.Movement) error {
 	if m.Lined {
 		at = m.Time.Format("2006-01-02T15:04:05.000Z")
 	}
-	_, reference := ledger.Unwrap(m.Step.Command)
 	fmt.Fprintf(w, "%d,%s", m.Index, id)
 	writeCell(w, m.Entry.Submitter)
 	writeCell(w, summarizeMovement(m))
 	fmt.Fprintf(w, ",%d,%d", m.Step.Change, m.Balance)
 	writeCell(w, statementMemo(m))
 	fmt.Fprintf(w, ",%t,%s,%d", m.Proved, at, m.Held)
-	writeCell(w, reference.Text)
+	writeCell(w, ledger.ReferenceOf(m.Step.Command))
 	_, err := fmt.Fprintf(w, ",%s\n", numberCell(m.Counterparty))
 	return err
 }

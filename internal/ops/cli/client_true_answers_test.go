@@ -15,7 +15,7 @@ func TestARefusalLeavesAnEarlierTryOpen(t *testing.T) {
 
 func TestAnIndexPastTheLogsEndIsRefused(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
-	s.want(2, "past the log's end", "statement", "1", "--since", "202701")
-	s.want(2, "past the log's end", "statement", "1", "--until", "202701")
-	s.want(2, "past the log's end", "balance", "1", "--before", "20270109")
+	s.want(2, "past the log's end", "statement", "1", "--since", "909090")
+	s.want(2, "past the log's end", "statement", "1", "--until", "909090")
+	s.want(2, "past the log's end", "balance", "1", "--before", "1799612313")
 }

@@ -27,7 +27,7 @@ func TestAccountsFilesAndStatementsCrossTheSwitch(t *testing.T) {
 	s.want(0, "Not proved", "balance", "2", "--unproved")
 	s.want(3, "upgrade finish", "statement", "2")
 	s.want(1, "upgrade finish", "statement", "2", "--since", "2025-01-01")
-	for _, find := range [][]string{{"reference", "R"}, {"hold", "1"}, {"mandate", "2", "bob"}} {
+	for _, find := range [][]string{{"reference", "R"}, {"hold", "1", "--by-index"}, {"mandate", "2", "bob"}} {
 		s.want(3, "still under rules 1", append([]string{"find"}, find...)...)
 	}
 

@@ -107,14 +107,14 @@ func (v entryView) refused() bool { return !v.code.Booked() }
 // refusal is the error for an entry that the ledger did not book.
 func (v entryView) refusal() error {
 	if v.code == ledger.Waiting {
-		return v.waiting()
+		return errWaits(v.FirstEntry)
 	}
 	if v.code == ledger.TooOld {
 		return withExit(exitUnknown, fmt.Errorf("entry %d moved nothing, but an earlier one may have booked its command: %v (%s). "+
 			"Look in the account's history before you send it under another reference", v.Index, v.code, v.code.Meaning()))
 	}
 	if _, byIndex := readin.HoldIndex(v.Command); byIndex && v.code == ledger.NoHold {
-		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), takenForIndex))
+		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). %s", v.Index, v.code, v.code.Meaning(), onlyOldHolds))
 	}
 	if v.mayLackOwner() {
 		return withExit(exitRefused, fmt.Errorf("the ledger refused entry %d: %v (%s). Check how --owner is spelt. If it is right, invite that name first, or add --to-be-invited. "+

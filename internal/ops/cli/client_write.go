@@ -117,31 +117,6 @@ func (a *app) submit(command *cobra.Command, f writeFlags, c client.Command) (er
 	})
 }
 
-// receiptOfReference gives the entry in a receipt file, if that is an earlier booking of this command's reference.
-// The file is then kept, since it proves more than the receipt of a repeat would.
-func receiptOfReference(cl *client.Client, c client.Command, path string) (client.Record, bool) {
-	referenceOf := func(data []byte) ledger.Reference {
-		command, _ := ledger.ParseCommand(data)
-		_, reference := ledger.Unwrap(command)
-		return reference
-	}
-	genesis, reference := cl.Trust().History().Genesis(), referenceOf(c.Data)
-	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || reference.Text == "" || c.Opaque || genesis.Machine != ledger.Name {
-		return client.Record{}, false
-	}
-	evidence, err := readEvidence(path)
-	if err != nil {
-		return client.Record{}, false
-	}
-	records, err := evidence.Check(genesis)
-	if err != nil || len(records) != 1 {
-		return client.Record{}, false
-	}
-	r := records[0]
-	result, err := ledger.ResultOf(r.Entry.Command, r.Result)
-	return r, err == nil && result.Code.Booked() && verify.Owner(r.Entry.Submitter) == verify.Owner(cl.Name()) && referenceOf(r.Entry.Command) == reference
-}
-
 // expiredAtOnce explains the expiry of an id that this process has made. It wraps nothing, since "not found" would exit as a refusal does.
 func expiredAtOnce(err error, advice string) error {
 	return fmt.Errorf("%s\nThat id was new, so this host's clock is behind the voters', unless the command was held up for longer than the cluster's horizon. "+
@@ -169,7 +144,7 @@ func (v entryView) howToRetry() error {
 const exitUnreported = 8
 
 func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f writeFlags) error {
-	earlier, repeats := receiptOfReference(cl, c, f.receipt)
+	earlier, repeats := receiptOfReference(cl.Trust().History().Genesis(), c.Entry(cl.Name()), f.receipt)
 	if err := checkReceiptPath(f.receipt, func(e client.SavedEntry) bool { return repeats || e.ID == c.ID }); err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
@@ -199,12 +174,15 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		return err
 	}
 	ctx = context.WithoutCancel(ctx)
+	asking, done := a.deadline(ctx)
+	defer done()
+	now := fateOf(asking, cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, f.id == "", client.Freshness{Barrier: f.id != ""})
 	var keeping error
-	if result, _ := ledger.ParseResult(receipt.Result); repeats && result.Code != ledger.OK {
+	if repeats && !supersedes(now.record, earlier) && codeOf(now.record) != ledger.OK {
 		_, keeping = a.saveProvedReceipt(ctx, cl.Reader, earlier, f.receipt)
 		f.receipt = ""
 	}
-	view, err := a.showRecord(ctx, cl.Reader, client.Record{Entry: c.Entry(cl.Name()), Receipt: receipt}, nil, f.receipt)
+	_, err = a.showRecord(ctx, cl.Reader, now.record, nil, f.receipt)
 	err = errors.Join(keeping, err)
 	code := exitUnreported
 	if exit, coded := errors.AsType[exitError](err); coded && exit.code == exitUnproved {
@@ -214,8 +192,8 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 		// Not wrapped, since a cause such as a node that is unavailable would make it look safe to send again.
 		err = fmt.Errorf("command %v is saved as entry %d, so do not send it under a new id; but: %v", c.ID, receipt.Index, err) //nolint:errorlint
 	}
-	if view.refused() {
-		return errors.Join(view.refusal(), view.howToRetry(), err)
+	if now.unpaid != nil {
+		return errors.Join(now.unpaid, now.retry, err)
 	}
 	return withExit(code, err)
 }

@@ -58,10 +58,10 @@ func TestAPostOfAVoidHoldPaysNoOtherHold(t *testing.T) {
 	}
 
 	payment := fmt.Sprint(d.submit(under("paid", ledger.Transfer{To: 1, Amount: 5})).Index)
-	if out := d.Run("return", "1", payment, "2"); out.Code == 0 || !strings.Contains(out.Stderr, "may be another payment") {
+	if out := d.Run("return", "1", payment, "2", "--by-index"); out.Code == 0 || !strings.Contains(out.Stderr, "may be another payment") {
 		t.Errorf("a return by an index that the first cluster may have had too: exit %d, %s", out.Code, out.Stderr)
 	}
-	d.MustRun("return", "1", payment, "2", "--read-in", admin.Trust().History().Cluster().String())
+	d.MustRun("return", "1", payment, "2", "--by-index", "--read-in", admin.Trust().History().Cluster().String())
 	d.MustRun("return", "1", "paid", "3", "--submitter", "admin")
 }
 
@@ -125,13 +125,13 @@ func TestTheCommandEndsNoOlderHoldByAnIndexThatALostOneMayHaveHad(t *testing.T) 
 	t.Parallel()
 	d, kept, reused := reuseAHoldsIndex(t)
 	index, eras := fmt.Sprint(reused), d.Client("admin").Trust().History().Eras()
-	for _, args := range [][]string{{"post", index, "7"}, {"void", index}, {"post", index, "7", "--read-in", eras[0].Cluster.String()}} {
+	for _, args := range [][]string{{"post", index, "7", "--by-index"}, {"void", index, "--by-index"}, {"post", index, "7", "--by-index", "--read-in", eras[0].Cluster.String()}} {
 		if out := d.Run(args...); out.Code == 0 || !strings.Contains(out.Stderr, "may be another hold") {
 			t.Fatalf("%v: exit %d, %s", args, out.Code, out.Stderr)
 		}
 	}
-	d.MustRun("post", fmt.Sprint(kept), "7")
-	d.MustRun("post", index, "3", "--read-in", d.Genesis.ID().String())
+	d.MustRun("post", fmt.Sprint(kept), "7", "--by-index")
+	d.MustRun("post", index, "3", "--by-index", "--read-in", d.Genesis.ID().String())
 	if got := d.balance(d.Voters[0], d.submit(pay(1))); got != 4 {
 		t.Errorf("account 1 has %d", got)
 	}
@@ -206,7 +206,7 @@ func TestTheRawBytesOfAPostOfALostOlderHoldPayNoOtherHold(t *testing.T) {
 	d.AwaitFailure(4, finish, "Holds with no reference", fmt.Sprint(reused))
 	nameless := logtest.Must(convert.NamelessHolds(d.Context(), convert.Options{Reader: d.Client("admin").Reader, Patience: testcluster.Patience}))
 	for _, h := range nameless {
-		d.MustRun("void", fmt.Sprint(h.Entry), "--read-in", d.Genesis.ID().String())
+		d.MustRun("void", fmt.Sprint(h.Entry), "--by-index", "--read-in", d.Genesis.ID().String())
 	}
 	d.Await(func() error {
 		if out := d.Run(finish...); out.Code != 0 {

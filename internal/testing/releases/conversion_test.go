@@ -73,7 +73,7 @@ func TestOldHoldsEndBeforeTheSwitchAndForgottenBillsAreSpentAfterIt(t *testing.T
 	r, hold := startForgetful(t)
 	r.AwaitFailure(4, []string{"upgrade", "finish"}, "Holds with no reference", hold, "Nothing was changed")
 	testkit.WantMessage(t, r.try("upgrade", "finish", "--no-notaries"), "some holds have no reference")
-	r.MustRun("post", hold, "40")
+	r.MustRun("post", hold, "40", "--by-index")
 	r.finishUpgrade()
 	r.wantBillsSpent(bills + 40)
 }
@@ -81,7 +81,7 @@ func TestOldHoldsEndBeforeTheSwitchAndForgottenBillsAreSpentAfterIt(t *testing.T
 // The last release's command makes the switch and no more, like this build's when it is interrupted.
 func TestAnUpgradeThatStopsAfterItsSwitchPaysNothingTwiceAndIsFinishedLater(t *testing.T) {
 	r, hold := startForgetful(t)
-	r.MustRun("void", hold)
+	r.MustRun("void", hold, "--by-index")
 	r.Await(func() error { return r.try("upgrade", "finish", "--no-notaries") })
 	r.AwaitAlarm("a", "upgrade_unfinished")
 	r.MustFail(5, payToday("bill-0"), "too_old")
