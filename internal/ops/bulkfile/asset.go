@@ -11,167 +11,9 @@ import (
 	"golang.org/x/text/currency"
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
-
-	"tally/ledger"
 )
 
-// An amount in CSV means nothing without its asset. This file finds each row's, and reads the amount in it.
-
-// Assets is what the ledger says of the assets in a file.
-type Assets interface {
-	Named(code string) (ledger.Asset, error)
-	// OfAccount and OfHold give found as false for what does not exist.
-	OfAccount(account uint64) (_ ledger.Asset, found bool, _ error)
-	OfHold(hold ledger.HoldID) (_ ledger.Asset, found bool, _ error)
-}
-
-// asset is one of the ledger's, with the signs that mean only it, and the one that it may share with others.
-type asset struct {
-	ledger.Asset
-	signs     []string
-	localSign string
-}
-
-// unit is what a row's amounts are in.
-type unit struct {
-	*asset       // nil if it is unknown
-	named   bool // by the row
-	assumed bool // from earlier rows, so the ledger must check it
-}
-
-// maxLookUps bounds the accounts and holds that are read for a file in one asset. Further rows name that asset to the ledger instead.
-const maxLookUps = 32
-
-// units finds the assets of a file's rows, in their order.
-type units struct {
-	*table
-	accounts map[string]*asset // by their cells
-	holds    map[string]*asset // that the file places, by their references
-	opened   []openedRange
-	assets   map[string]*asset
-	lookUps  int
-	first    *asset
-	several  bool // The file has had another asset than the first.
-}
-
-func newUnits(t *table) units {
-	return units{table: t, accounts: map[string]*asset{}, holds: map[string]*asset{}, assets: map[string]*asset{}}
-}
-
-type openedRange struct {
-	first, count uint64
-	asset        *asset
-}
-
-func (u *units) of(cells []string) (found unit, err error) {
-	cell := func(column string) string { return strings.TrimSpace(u.cell(cells, column)) }
-	rowType, code := strings.ToLower(cell("type")), strings.ToUpper(cell("asset"))
-	if u.Assets == nil || rowType != "" && !isType(rowType) || rowType == "" && !strings.ContainsFunc(cell("from"), isDigit) {
-		return found, nil // It is no command.
-	}
-	found.named = code != ""
-	mayAssume := u.first != nil && u.first.Code != "" && !u.several
-	switch ask := u.lookUps < maxLookUps || !found.named && !mayAssume && (u.several || u.first != nil && u.first.Defined && u.Decimals == nil); rowType {
-	case "open":
-		found.asset, err = u.open(code, cell)
-	case "post":
-		found.asset, err = u.ofHold(ask, cell)
-	default:
-		found.asset, err = u.ofAccounts(ask, cell("from"), cell("to"), cell("account"))
-	}
-	switch {
-	case err != nil:
-		return found, err
-	case found.asset != nil && found.named && code != found.Code:
-		return found, fmt.Errorf("its currency is %.64q, and its account is in %s", cell("asset"), assetName(found.Code))
-	case found.asset != nil:
-	case found.named:
-		found.asset, err = u.named(code)
-	case mayAssume:
-		found.asset, found.assumed = u.first, true
-	}
-	if found.asset != nil {
-		u.first = cmp.Or(u.first, found.asset)
-		u.several = u.several || found.asset != u.first
-	}
-	if rowType == "hold" {
-		u.holds[cell("reference")] = found.asset
-	}
-	return found, err
-}
-
-func (u *units) keep(found ledger.Asset) *asset {
-	if u.assets[found.Code] == nil {
-		signs, local := signsOf(found.Code)
-		u.assets[found.Code] = &asset{found, signs, local}
-	}
-	return u.assets[found.Code]
-}
-
-func (u *units) named(code string) (*asset, error) {
-	if known := u.assets[code]; known != nil {
-		return known, nil
-	} else if err := ledger.Check(ledger.Define{Asset: code}); err != nil {
-		return nil, err
-	}
-	found, err := u.Assets.Named(code)
-	found.Code = code
-	return u.keep(found), err
-}
-
-// open notes accounts that later rows may use. The ledger refuses the row if the account that funds them has another asset.
-func (u *units) open(code string, cell func(string) string) (*asset, error) {
-	first, _ := u.whole(cell("account"), 64) // A bad cell stops the file later.
-	count, _ := u.whole(cell("count"), 32)
-	found, err := u.named(code)
-	u.opened = append(u.opened, openedRange{first, max(count, 1), found})
-	return found, err
-}
-
-func (u *units) ofHold(ask bool, cell func(string) string) (*asset, error) {
-	hold := ledger.HoldID{Reference: cell("hold_reference"), Placer: cell("placer")}
-	if placed, here := u.holds[hold.Reference]; here && hold.Placer == "" || !ask {
-		return placed, nil
-	}
-	hold.Index, _ = u.whole(cell("hold"), 64)
-	u.lookUps++
-	found, exists, err := u.Assets.OfHold(hold)
-	if !exists {
-		return nil, err
-	}
-	return u.keep(found), nil
-}
-
-// ofAccounts gives the asset of the first account that the ledger has, or that the file opens.
-func (u *units) ofAccounts(ask bool, cells ...string) (*asset, error) {
-	for _, cell := range cells {
-		known, asked := u.accounts[cell]
-		if known != nil {
-			return known, nil
-		}
-		account, err := u.whole(cell, 64)
-		if !ask || err != nil {
-			continue
-		}
-		if !asked {
-			u.lookUps++
-			if found, exists, err := u.Assets.OfAccount(account); err != nil {
-				return nil, err
-			} else if exists {
-				known = u.keep(found)
-			}
-		}
-		for i := 0; known == nil && i < len(u.opened); i++ {
-			if account-u.opened[i].first < u.opened[i].count {
-				known = u.opened[i].asset
-			}
-		}
-		if u.accounts[strings.Clone(cell)] = known; known != nil {
-			return known, nil
-		}
-	}
-	return nil, nil //nolint:nilnil // The asset is unknown.
-}
+// An amount in CSV means nothing without its asset. This file reads it in that asset, which units.go finds.
 
 func assetName(asset string) string { return cmp.Or(asset, "an asset with no name") }
 
@@ -199,12 +41,15 @@ func (f Format) amount(cell string, u unit) (amount int64, bare bool, _ error) {
 	}
 	defined := u.asset != nil && u.Defined
 	switch bare = sign == "" && r.fraction == ""; {
-	case defined && f.places(u) != int(u.Decimals) && (f.places(u) != 0 || !bare):
-		return 0, false, fmt.Errorf("%.64q is in %s, which has %d decimal places and not %d; leave --decimals out", cell, assetName(u.Code), u.Decimals, f.places(u))
+	case defined && f.places(u) != int(u.Decimals) && f.places(u) != 0:
+		return 0, false, fmt.Errorf("%.64q is in %s, which has %d decimal places and not %d; send the rows in %[2]s as a file of their own, with --decimals %[3]d", cell, assetName(u.Code), u.Decimals, f.places(u))
+	case defined && f.places(u) != int(u.Decimals) && (sign != "" || r.fraction != "" && (r.fraction != "0" || u.Decimals == 1)): // A column of floats has cents as 2500.0.
+		return 0, false, fmt.Errorf("%.64q is written like an amount in %s, which has %d decimal places, and --decimals 0 says that it is in the smallest unit; "+
+			"write each amount as a whole number of that unit, in plain digits", cell, assetName(u.Code), u.Decimals)
 	case defined, f.Decimals != nil:
 	case f.Assets != nil && u.asset == nil:
-		return 0, false, fmt.Errorf("%.64q is in an unknown asset: the row's accounts or hold were not found, the file has too many to look up, "+
-			"or the cluster's upgrade is not finished; add a currency column or --decimals", cell)
+		return 0, false, fmt.Errorf("%.64q is in an unknown asset: the row's accounts or hold were not found, "+
+			"or the cluster's upgrade is not finished; check them, or add a currency column", cell)
 	case !bare || u.asset != nil && u.Code != "":
 		return 0, false, fmt.Errorf("%.64q could be in the ledger's smallest unit or in a larger one, and its asset has no decimal places on record; "+
 			"if 1.00 is 100 of the smallest, add --decimals 2, and if it is 1, --decimals 0", cell)

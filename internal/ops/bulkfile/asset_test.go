@@ -3,13 +3,14 @@ package bulkfile
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tally/ledger"
 )
 
 // bank has a thousand accounts in each asset, from 1000 on. The hold H is in the first.
-type bank struct{ asked int }
+type bank struct{ asked atomic.Int64 }
 
 var bankAssets = []ledger.Asset{
 	{Code: "EUR", Decimals: 2, Defined: true}, {Code: "USD", Decimals: 2, Defined: true}, {Code: "JPY", Defined: true}, {Code: "CAD", Decimals: 2, Defined: true}, {Code: "GBP"}, {},
@@ -25,7 +26,7 @@ func (*bank) Named(code string) (ledger.Asset, error) {
 }
 
 func (b *bank) OfAccount(account uint64) (_ ledger.Asset, found bool, _ error) {
-	if b.asked++; account/1000-1 >= uint64(len(bankAssets)) {
+	if b.asked.Add(1); account/1000-1 >= uint64(len(bankAssets)) {
 		return ledger.Asset{}, false, nil
 	}
 	return bankAssets[account/1000-1], true, nil
@@ -52,9 +53,12 @@ func TestAnAmountIsReadInTheAssetOfItsAccounts(t *testing.T) {
 		{header + "1000;1001;250\nTotal;;250", none, "only whole numbers"},
 		{header + "1000;1001;250", 2, "pays 25000."},
 		{header + "1000;1001;250", 0, "pays 250."},
-		{header + "1000;1001;250.00", 0, "has 2 decimal places and not 0"},
-		{header + "1000;1001;€250", 0, "has 2 decimal places and not 0"},
-		{header + "3000;3001;250", 2, "has 0 decimal places and not 2"},
+		{header + "1000;1001;250.00", 0, "as a whole number of that unit"},
+		{header + "1000;1001;€250", 0, "as a whole number of that unit"},
+		{header + "3000;3001;250", 2, "has 0 decimal places and not 2; send the rows in JPY as a file of their own, with --decimals 0"},
+		{header + "1000;1001;2500.0", 0, "pays 2500."},
+		{header + "1000;1001;12.50\n9;8;250", none, "unknown asset"},
+		{typed + "transfer;;;1000;1001;1.5\npost;;;;;500;;;LOST", none, "unknown asset"},
 		{header + "1000;1001;12.50\n3000;3001;¥250\nTotal;;262.50", none, "pays 250."},
 		{header + "3000;3001;2.50", none, "no amount is rounded"},
 		{header + "5000;5001;250", none, "no decimal places on record"},
@@ -113,10 +117,23 @@ func TestAFileOfManyAccountsLeavesItsAssetToTheLedgerToCheck(t *testing.T) {
 	}
 	assets := new(bank)
 	lines, err := parseAs(t, rows(1000), Format{Assets: assets, Total: "507.00"})
-	if want := (ledger.Transfer{From: 3000, To: 3001, Amount: 700, Asset: "EUR"}); err != nil || lines[500].Command() != want || assets.asked > maxLookUps {
-		t.Errorf("%v, after %d look-ups", err, assets.asked)
+	if want := (ledger.Transfer{From: 3000, To: 3001, Amount: 700, Asset: "EUR"}); err != nil || lines[500].Command() != want || assets.asked.Load() > firstLookUps {
+		t.Errorf("%v, after %d look-ups", err, assets.asked.Load())
 	}
-	wantOutcome(t, rows(6000), Format{Assets: assets}, "--decimals") // No line can name the asset that has no name.
+	assets.asked.Store(0)
+	if wantOutcome(t, rows(6000), Format{Assets: assets, Decimals: new(0), Total: "507"}, "501 lines"); assets.asked.Load() > firstLookUps {
+		t.Errorf("%d look-ups for amounts that are the same in any asset", assets.asked.Load())
+	}
+}
+
+func TestARowThatTheLedgerCannotCheckIsLookedUpHoweverLateItComes(t *testing.T) {
+	for _, row := range []string{"transfer;%d;6999;;10.00\n", "transfer;9%d;8;;10.00\n", "post;;;H%d;10.00\n"} {
+		text := "type;from;to;hold_reference;amount\n"
+		for i := range 500 {
+			text += fmt.Sprintf(row, 6000+i)
+		}
+		wantOutcome(t, text+"transfer;3000;3001;;500\n", Format{Assets: new(bank), Decimals: new(2)}, `line 502: amount: "500" is in JPY`)
+	}
 }
 
 func TestIgnoringAColumnOfCurrenciesKeepsThatOfAssets(t *testing.T) {

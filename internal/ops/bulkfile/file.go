@@ -131,6 +131,9 @@ func Load(path string, format Format) (*File, error) {
 // Read reads a whole file. Its errors begin with the name.
 func Read(name string, text io.Reader, format Format) (*File, error) {
 	limited := &io.LimitedReader{R: text, N: maxBytes + 1}
+	if format.Assets != nil {
+		format.Assets = &askedOnce{Assets: format.Assets}
+	}
 	b := &builder{File: &File{Name: name, format: format}, references: map[[16]byte]uint32{}}
 	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10))
 	switch {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"tally/client"
@@ -19,17 +20,18 @@ type fileAssets struct {
 	patience time.Duration
 	// anyVersion takes a ledger that is too old to be asked for one that knows nothing.
 	anyVersion bool
-	seen       uint64 // the index of the first answer
+	seen       atomic.Uint64 // the index of the first answer
 }
 
 // askAssets passes a barrier only for the first question. An account's asset never changes.
 func askAssets[K, A any](f *fileAssets, ask func(context.Context, K, client.Freshness) (A, client.Verified, error), key K) (_ A, found bool, _ error) {
 	ctx, cancel := f.reader.WithPatience(f.ctx, f.patience)
 	defer cancel()
-	answer, verified, err := ask(ctx, key, client.Freshness{Barrier: f.seen == 0, MinIndex: f.seen})
+	seen := f.seen.Load()
+	answer, verified, err := ask(ctx, key, client.Freshness{Barrier: seen == 0, MinIndex: seen})
 	switch {
 	case err == nil:
-		f.seen = max(f.seen, verified.Index)
+		f.seen.CompareAndSwap(0, verified.Index)
 		return answer, true, nil
 	case isAny(err, client.ErrNotFound, client.ErrDenied), errors.Is(err, client.ErrInvalid) && f.anyVersion:
 		return answer, false, nil
@@ -50,10 +52,32 @@ func (f *fileAssets) OfAccount(account uint64) (ledger.Asset, bool, error) {
 
 func (f *fileAssets) OfHold(hold ledger.HoldID) (ledger.Asset, bool, error) {
 	state, found, err := askAssets(f, f.reader.Hold, hold)
+	if !found && err == nil {
+		state, found, err = askAssets(f, f.endedHold, hold)
+	}
 	if !found {
 		return ledger.Asset{}, false, err
 	}
 	return f.OfAccount(state.From)
+}
+
+// endedHold reads the entry that placed a hold, so that a file is read alike before and after its posts.
+func (f *fileAssets) endedHold(ctx context.Context, id ledger.HoldID, fresh client.Freshness) (_ ledger.HoldState, _ client.Verified, err error) {
+	var placed client.Found
+	if id.Reference != "" {
+		placed, err = f.reader.FindReference(ctx, id.Placer, ledger.Reference{Text: id.Reference}, fresh)
+	} else {
+		placed, err = f.reader.Entry(ctx, id.Index, fresh)
+	}
+	if err != nil && !isAny(err, client.ErrForgotten, client.ErrPruned) {
+		return ledger.HoldState{}, placed.Verified, err
+	}
+	command, _ := ledger.ParseCommand(placed.Entry.Command)
+	plain, _ := ledger.Unwrap(command)
+	if hold, is := plain.(ledger.Hold); is && err == nil {
+		return ledger.HoldState{From: hold.From, To: hold.To}, placed.Verified, nil
+	}
+	return ledger.HoldState{}, placed.Verified, client.ErrNotFound
 }
 
 // loadFile reads a file that no batch is to pay now. With no connection, it is read without its assets.
