@@ -26,7 +26,11 @@ func (b *book) tooOldToReturn(entry uint64, date int64) bool {
 	if b.days.Len() == 0 || date == noDate {
 		return false
 	}
+	return max(date, b.bookedBy(entry))+Remembered.Milliseconds() <= b.step.Time
+}
+
+// bookedBy gives a time that is at most a day after an entry which booked a reference. It needs version 6.
+func (b *book) bookedBy(entry uint64) int64 {
 	later := sort.Search(int(b.days.Len()), func(i int) bool { return row(b.days.Read(slot(i))).u64(dayEntryAt) > entry })
-	bookedBy := row(b.days.Read(slot(max(0, later-1)))).i64(dayTimeAt) + day.Milliseconds()
-	return max(date, bookedBy)+Remembered.Milliseconds() <= b.step.Time
+	return row(b.days.Read(slot(max(0, later-1)))).i64(dayTimeAt) + day.Milliseconds()
 }

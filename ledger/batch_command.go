@@ -40,6 +40,7 @@ type BeginRun struct {
 	// Before version 6 the run is [TooOld] if the ledger lacks the note of a later payment, or [Denied] if it then has neither this nor Asked. This and Asked need version 5.
 	Compared uint64
 	// Asked is the index of a barrier from when the user asked for the run, or zero for now.
+	// From version 7 on a line is [Displaced] if its reference has been refused since.
 	// Under version 5 the run is [Displaced] if the batch has been closed since, or a sender of another file was started later.
 	Asked uint64
 }
@@ -59,6 +60,7 @@ type RunLine struct {
 // CloseBatch gives up the rest of a batch: it ends the run, and lets the ledger forget the list of booked lines
 // when it needs the room. The chain stays for good. A run that ends without a refusal closes its batch by itself.
 // From version 6 on it is final, and also closes a batch that has not begun.
+// From version 7 on it also refuses the batch's lines that are [Waiting].
 type CloseBatch struct{ Batch string }
 
 // LineName is what a batch knows a line by: its command and reference, without the payees and assets that it expects and whatever

@@ -27,8 +27,9 @@ const (
 	batchDoneAt     = 84
 	batchRefusedAt  = 88
 	batchNameAt     = 96
-	batchRunBeganAt = 232 // the entry that began its newest run, from version 6 on
+	batchRunBeganAt = 232 // the last entry whose refusals its newest run gets past, from version 6 on
 	batchWaitedAt   = 240 // set once a line of it has waited for an approver
+	batchKeptAt     = 241 // set from version 7 on, while each line that its newest run has not booked was kept as a refusal or a wait
 )
 
 type batch struct {

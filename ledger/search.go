@@ -148,6 +148,10 @@ func (k *searchKeys) OfQuery(to []references.Prefix, caller machine.Caller, quer
 		if submitter := r.Text(); isAmong(caller, submitter) {
 			return k.ofReference(to, submitter, r.Text())
 		}
+	case queryTries:
+		for text := range triedTexts(r) {
+			to = k.ofReference(to, caller.Name, text)
+		}
 	case queryOverlap:
 		r.Text()
 		for line := range overlapLines(r) {

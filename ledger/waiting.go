@@ -19,6 +19,7 @@ const (
 	waitExpiresAt  = 32
 	waitSenderAt   = 40
 	waitRuleAt     = 44
+	waitBatchAt    = 60 // one more than its batch's slot, or zero
 )
 
 type wait struct {
@@ -32,9 +33,10 @@ type wait struct {
 
 // waitIndex is derived from the rows of the commands that wait.
 type waitIndex struct {
-	waitsByKey   map[Digest]*wait
-	waitsByEntry btree.Map[uint64, *wait]
-	waitEnds     *btree.BTreeG[deadline]
+	waitsByKey     map[Digest]*wait
+	waitsByEntry   btree.Map[uint64, *wait]
+	waitEnds       *btree.BTreeG[deadline]
+	waitsOfBatches *btree.BTreeG[deadline] // see [book.batchOfWait]
 }
 
 // beginWait follows a command that got [NeedsApproval]. It keeps that code if no one approver could book it.
@@ -64,6 +66,7 @@ func (b *book) indexWait(at slot, r row) {
 	b.waitsByKey[w.key] = w
 	b.waitsByEntry.Set(w.deadline.of, w)
 	b.waitEnds.Set(w.deadline)
+	b.waitsOfBatches.Set(b.batchOfWait(w))
 	w.sender.waiting++
 }
 
@@ -89,6 +92,7 @@ func (b *book) endWait(key Digest) {
 		delete(b.waitsByKey, key)
 		b.waitsByEntry.Delete(w.deadline.of)
 		b.waitEnds.Delete(w.deadline)
+		b.waitsOfBatches.Delete(b.batchOfWait(w))
 		b.waits.Free(w.at)
 		w.sender.waiting--
 	}

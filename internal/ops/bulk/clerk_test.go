@@ -271,7 +271,7 @@ func (c *clerk) close() {
 func (c *clerk) listUnpaid() {
 	left, err := c.job(c.batch(), rowsOf(c.file)).Unpaid(c.t.Context())
 	for place, b := range c.file {
-		paid, listed := c.paymentsOf(b), slices.Contains(left, uint32(place))
+		paid, listed := c.paymentsOf(b), slices.Contains(left.Places, uint32(place))
 		if err == nil && (!listed && len(paid) == 0 || listed && len(paid) > 0 && paid[0].batch == c.batch()) {
 			c.t.Errorf("%+v is listed as unpaid: %t, and was paid as %+v", b, listed, paid)
 		}
@@ -289,7 +289,11 @@ func (c *clerk) finish() {
 			c.file[i].date = c.now.Add(time.Millisecond)
 		}
 	}
-	_, _ = c.job("last", rowsOf(c.file)).Run(c.t.Context()) // What it has paid says more.
+	last := c.job("last", rowsOf(c.file))
+	for _, name := range c.batchOf { // Its references are right.
+		last.NotCorrecting = append(last.NotCorrecting, name)
+	}
+	_, _ = last.Run(c.t.Context()) // What it has paid says more.
 }
 
 // tell plays a story. A third begin with a batch of version 5, and half have little room for notes, lists and recent references.

@@ -29,7 +29,7 @@ type Problem struct {
 // Forecast says which lines of a file name an account that cannot be used, or would overdraw one. It sends nothing.
 //
 // It knows only what the caller may read. Of another owner's account it learns that it is open, and no more. A post, a void,
-// a return or a change of an account's terms has effects that the file does not show, so later lines' funds are not judged.
+// a return or a settlement has effects that the file does not show, so later lines' funds are not judged.
 // A payment that will wait for an approver counts as paid, since it needs its funds then.
 func Forecast(ctx context.Context, reader *client.Reader, file *bulkfile.File, patience time.Duration) ([]Problem, error) {
 	f := forecast{reader: reader, file: file, patience: patience}
@@ -65,9 +65,9 @@ type forecast struct {
 
 // standing is what the forecast knows of an account.
 type standing struct {
-	refusal ledger.Code // OK if the account can pay and be paid
-	limited bool        // whether funds limits what it can pay
-	funds   int64
+	refusal       ledger.Code // OK if the account can pay and be paid
+	limited       bool        // whether funds limits what it can pay
+	funds, credit int64       // The first includes the second.
 }
 
 // paymentsOf returns what a command moves or reserves. It reports false for a command whose effect the file does not show.
@@ -83,9 +83,12 @@ func paymentsOf(command ledger.Command) (_ []ledger.Transfer, known bool) {
 		if c.Amount == 0 {
 			return nil, true
 		}
-		return []ledger.Transfer{{From: c.From, To: c.Account, Amount: c.Amount}}, c.Count <= 1
+		count := int64(max(c.Count, 1))
+		return []ledger.Transfer{{From: c.From, To: c.Account, Amount: min(c.Amount, math.MaxInt64/count) * count}}, true
+	case ledger.Post, ledger.Void, ledger.Return, ledger.Settle:
+		return nil, false
 	}
-	return nil, false
+	return nil, true
 }
 
 // patient is a client or a reader.
@@ -130,7 +133,7 @@ func (f *forecast) readAccounts(ctx context.Context) error {
 		case a.Frozen:
 			f.accounts[i].refusal = ledger.Frozen
 		default:
-			f.accounts[i] = standing{limited: !a.Issuing, funds: add(a.Balance-a.Held, a.Credit)}
+			f.accounts[i] = standing{limited: !a.Issuing, funds: add(a.Balance-a.Held, a.Credit), credit: a.Credit}
 		}
 		return nil
 	})
@@ -159,26 +162,37 @@ func (f *forecast) walk(booked []bool) (problems []Problem) {
 		}
 		line := f.file.Line(place)
 		command, _ := ledger.Unwrap(line.Command())
-		if open, is := command.(ledger.Open); is {
-			f.open(accounts, open)
+		var opened []*standing
+		switch c := command.(type) {
+		case ledger.Open:
+			opened = f.open(accounts, c)
+		case ledger.Limit:
+			if i, named := slices.BinarySearch(f.numbers, c.Account); named {
+				accounts[i].funds, accounts[i].credit = add(accounts[i].funds, c.Credit-accounts[i].credit), c.Credit
+			}
 		}
 		payments, known := paymentsOf(command)
 		_, held := command.(ledger.Hold)
 		if code, detail := f.pay(accounts, payments, !held && booked != nil, judgeFunds); code != ledger.OK {
 			problems = append(problems, Problem{line.Row, code, detail})
+		} else if booked != nil {
+			for _, a := range opened {
+				a.funds = command.(ledger.Open).Amount // Its one payment stood for those to all its accounts.
+			}
 		}
 		judgeFunds = judgeFunds && known
 	}
 	return problems
 }
 
-func (f *forecast) open(accounts []standing, open ledger.Open) {
+func (f *forecast) open(accounts []standing, open ledger.Open) (opened []*standing) {
 	first, _ := slices.BinarySearch(f.numbers, open.Account)
 	for i := first; i < len(f.numbers) && f.numbers[i]-open.Account < uint64(max(open.Count, 1)); i++ {
 		if accounts[i].refusal == ledger.NoAccount {
-			accounts[i] = standing{limited: !open.Issuing}
+			accounts[i], opened = standing{limited: !open.Issuing}, append(opened, &accounts[i])
 		}
 	}
+	return opened
 }
 
 // pay books one command's payments together or not at all, on each account's net change. Unless credits is set, no account gains.

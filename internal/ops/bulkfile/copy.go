@@ -8,8 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
-
-	"tally/ledger"
+	"unicode/utf8"
 )
 
 // A copy keeps its rows as they were typed, with the columns that Tally ignores, so the same flags read it. It ends with its total.
@@ -27,6 +26,7 @@ type record struct {
 	text     []byte
 	amount   int64
 	decimals int
+	date     string // of a line with no reference, which a copy makes part of the one that it adds
 }
 
 func (b *builder) keep(r record) {
@@ -43,66 +43,33 @@ func (f *File) WriteLines(w io.Writer, places []uint32) error {
 	})
 }
 
-// WriteWithReferences writes a copy in which each line that had no reference has one that follows from a name and its command.
-// So it stays the same whatever the line's place, memo and payee. Equal lines are numbered, in the order of their memos.
-func (f *File) WriteWithReferences(w io.Writer, name string) error {
-	equals := map[ledger.Digest][]int{}
-	for i, r := range f.source.records {
-		if i > 0 && f.source.records[i-1].place == r.place {
-			continue
-		}
-		if plain, reference := ledger.Unwrap(f.Line(r.place).Command()); reference.Text == "" {
-			digest := ledger.LineName(asWritten(plain, f.source.records[i:]))
-			equals[digest] = append(equals[digest], r.place)
+// needsMark says that a copy is UTF-8 and not ASCII. With no byte order mark, a spreadsheet would take it for Windows-1252.
+func (s *source) needsMark(kept func(place int) bool) bool {
+	valid, wide := utf8.Valid(s.header), !isASCII(s.header)
+	for _, r := range s.records {
+		if kept(r.place) && !isASCII(r.text) {
+			valid, wide = valid && utf8.Valid(r.text), true
 		}
 	}
-	references := make([]string, f.Len())
-	for digest, places := range equals {
-		slices.SortStableFunc(places, func(a, b int) int { return bytes.Compare(f.Line(a).Memo, f.Line(b).Memo) })
-		for i, place := range places {
-			references[place] = fmt.Sprintf("%s-%s-%d", name, inLetters(digest[:8]), i+1)
-		}
-	}
-	return f.write(w, references, func(int) bool { return true })
+	return valid && wide
 }
 
-// inLetters has no digits and spells no word, so that to find and replace an account or a name in the copy changes no reference.
-func inLetters(hash []byte) (text []byte) {
-	const letters = "bcdfghjkmnpqrstv"
-	for _, b := range hash {
-		text = append(text, letters[b>>4], letters[b&15])
-	}
-	return text
-}
-
-// asWritten gives a command whose amounts depend only on their text, so that no --decimals changes its reference. They may wrap around.
-func asWritten(plain ledger.Command, records []record) ledger.Command {
-	amount := records[0].amount
-	for range maxDecimals - records[0].decimals {
-		amount *= 10
-	}
-	switch c := plain.(type) {
-	case ledger.Legs:
-		for i := range c {
-			c[i] = asWritten(c[i], records[i:]).(ledger.Transfer)
+func isASCII[T string | []byte](text T) bool {
+	for i := range len(text) {
+		if text[i] >= utf8.RuneSelf {
+			return false
 		}
-	case ledger.Transfer:
-		c.Amount = amount
-		return c
-	case ledger.Open:
-		c.Amount = amount
-		return c
-	case ledger.Post:
-		c.Amount = amount
-		return c
 	}
-	return plain
+	return true
 }
 
 func (f *File) write(w io.Writer, references []string, kept func(place int) bool) error {
 	out, t, total := bufio.NewWriter(w), f.source.table, new(sum)
 	var added string // before the rows' cells
 	if t != nil {
+		if f.source.needsMark(kept) {
+			fmt.Fprint(out, "\ufeff")
+		}
 		if references != nil && !slices.Contains(t.columns, "reference") {
 			added = t.separator
 			fmt.Fprint(out, "reference", added)

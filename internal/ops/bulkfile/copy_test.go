@@ -78,3 +78,30 @@ func TestACopyKeepsReferencesAndWholeCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestLegsKeepTheirReferencesHoweverTheirFileIsSorted(t *testing.T) {
+	const fee, small, large = `{"from": 1, "to": 3, "amount": 25}`, `{"from": 1, "to": 2, "amount": 1000}`, `{"from": 1, "to": 2, "amount": 7000}`
+	line := func(first, second string) string { return `{"legs": {"transfers": [` + first + ", " + second + "]}}\n" }
+	alone := append(withReferences(t, line(fee, small), "may", Format{Total: "1025"}), withReferences(t, line(fee, large), "may", Format{Total: "7025"})...)
+	slices.Sort(alone)
+	if got := withReferences(t, line(large, fee)+line(small, fee), "may", Format{Total: "8050"}); !slices.Equal(got, alone) || got[0] == got[1] {
+		t.Errorf("%q, want %q", got, alone)
+	}
+}
+
+func TestEqualLinesOfDifferentDatesKeepTheirReferences(t *testing.T) {
+	const header, first, second = "from,to,amount,date\n", "1,2,5,2027-01-05\n", "1,2,5,2027-01-06\n"
+	if got, want := withReferences(t, header+second+first, "may", Format{Total: "10"}), withReferences(t, header+first+second, "may", Format{Total: "10"}); !slices.Equal(got, want) {
+		t.Errorf("%q, want %q", got, want)
+	}
+}
+
+func TestACopyWithAccentsTellsASpreadsheetItsEncoding(t *testing.T) {
+	for memo, marked := range map[string]bool{"Gebühr": true, "fee": false, "Geb\xfchr": false} {
+		var out strings.Builder
+		testkit.Must(t, logtest.Must(Read("in", strings.NewReader("from,to,amount,memo\n1,2,5,"+memo+"\n"), Format{Total: "5", KeepText: true})).WriteLines(&out, []uint32{0}))
+		if _, err := Read("copy", strings.NewReader(out.String()), Format{}); err != nil || strings.HasPrefix(out.String(), "\ufeff") != marked {
+			t.Errorf("%q: %v", &out, err)
+		}
+	}
+}

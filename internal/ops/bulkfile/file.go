@@ -14,6 +14,9 @@ import (
 	"regexp"
 	"time"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/ledgerfields"
 	"tally/internal/base/jsonfile"
@@ -75,15 +78,22 @@ type File struct {
 	Unreferenced int
 	Misspelt     error
 
-	format Format
-	source source
+	format   Format
+	source   source
+	declared encoding.Encoding // by a pain.001, or else the one that UTF-8 is most often taken for
 
 	// Lines lie end to end in large blocks. As slices of their own they took twice the memory.
 	blocks [][]byte
 	spans  []span
 }
 
-type span struct{ row, block, data, memo, end uint32 }
+type span struct {
+	row, block, data, memo, end uint32
+	legs, accented              bool // The second is of its reference.
+}
+
+// HasLegs says that the command at a place is [ledger.Legs].
+func (f *File) HasLegs(place int) bool { return f.spans[place].legs }
 
 // Len is the number of commands.
 func (f *File) Len() int { return len(f.spans) }
@@ -95,14 +105,16 @@ func (f *File) Line(place int) Line {
 	return Line{int(s.row), block[s.data:s.memo:s.memo], block[s.memo:s.end:s.end]}
 }
 
-func (f *File) append(row int, data []byte, memo string) {
+func (f *File) append(row int, c checked) {
+	data, memo := c.data, c.memo
+	_, legs := c.plain.(ledger.Legs)
 	last := len(f.blocks) - 1
 	if size := len(data) + len(memo); last < 0 || len(f.blocks[last])+size > cap(f.blocks[last]) {
 		f.blocks, last = append(f.blocks, make([]byte, 0, max(size, min(blockSize, 1024+64*f.Len())))), last+1
 	}
 	start := len(f.blocks[last])
 	f.blocks[last] = append(append(f.blocks[last], data...), memo...)
-	f.spans = append(f.spans, span{uint32(row), uint32(last), uint32(start), uint32(start + len(data)), uint32(len(f.blocks[last]))})
+	f.spans = append(f.spans, span{uint32(row), uint32(last), uint32(start), uint32(start + len(data)), uint32(len(f.blocks[last])), legs, !isASCII(c.reference)})
 }
 
 // Legs gives a file of bare transfers as one command.
@@ -134,8 +146,14 @@ func Read(name string, text io.Reader, format Format) (*File, error) {
 	if format.Assets != nil {
 		format.Assets = &askedOnce{Assets: format.Assets}
 	}
-	b := &builder{File: &File{Name: name, format: format}, references: map[[16]byte]uint32{}}
-	err := b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(limited)}, 64<<10))
+	b := &builder{File: &File{Name: name, format: format, declared: charmap.Windows1252}, references: map[[16]byte]uint32{}}
+	raw := bufio.NewReader(limited)
+	start, err := raw.Peek(3)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%s %w", name, err)
+	}
+	b.marked = byteOrderMark(start)
+	err = b.read(bufio.NewReaderSize(&lineEnds{Reader: jsonfile.Text(raw)}, 64<<10))
 	switch {
 	case limited.N == 0:
 		return nil, fmt.Errorf("%s is over the limit of %d bytes; split it", name, int64(maxBytes))
@@ -143,6 +161,10 @@ func Read(name string, text io.Reader, format Format) (*File, error) {
 		return nil, fmt.Errorf("%s %w", name, err)
 	}
 	return b.File, nil
+}
+
+func byteOrderMark(start []byte) bool {
+	return bytes.HasPrefix(start, []byte("\ufeff")) || bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff"))
 }
 
 // lineEnds turns each CR LF, and each CR alone, into LF. encoding/csv and bufio do not know the second.
@@ -173,6 +195,7 @@ func (l *lineEnds) Read(p []byte) (int, error) {
 type builder struct {
 	*File
 	sum        sum
+	marked     bool                // It has a byte order mark, by which it is decoded.
 	totaled    bool                // its own total has matched
 	showsUnit  bool                // an amount has decimal places or a sign
 	references map[[16]byte]uint32 // the row of each, by its hash
@@ -280,6 +303,6 @@ func (b *builder) add(row int, c checked) error {
 		b.references[c.twinKey] = uint32(row)
 	}
 	b.Misspelt = cmp.Or(b.Misspelt, lineError(row, c.misspelt))
-	b.append(row, c.data, c.memo)
+	b.append(row, c)
 	return nil
 }

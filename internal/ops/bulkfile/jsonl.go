@@ -67,8 +67,8 @@ func readJSONLines(in io.Reader, b *builder) error {
 		}
 		legs, _ := l.command.plain.(ledger.Legs)
 		amounts := []int64{amountOf(l.command.plain)}
-		for _, leg := range legs {
-			amounts = append(amounts, leg.Amount)
+		for i, leg := range legs {
+			amounts = append(amounts[:i], leg.Amount)
 		}
 		for _, amount := range amounts {
 			b.sum.add(amount, 0)

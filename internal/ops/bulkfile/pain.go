@@ -57,7 +57,7 @@ type payment struct {
 var painColumns = []string{"from", "to", "amount", "asset", "reference", "date", "memo"}
 
 func readPain(in io.Reader, start []byte, b *builder) error {
-	text, err := xmlText(in, start)
+	text, err := b.xmlText(in, start)
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (b *builder) takePayment(p *payment) error {
 		}
 		quote := func(cell string) string { return strings.ReplaceAll(cell, `"`, `""`) }
 		text := fmt.Appendf(nil, `%d,%d,%v,%s,"%s",%s,"%s"`, p.from, p.creditor.account, p.written, p.currency, quote(p.reference), p.day, quote(p.memo))
-		b.keep(record{b.Len() - 1, text, p.amount, p.places})
+		b.keep(record{b.Len() - 1, text, p.amount, p.places, p.day})
 	}
 	return nil
 }

@@ -65,16 +65,18 @@ func paysOf(text string, format Format) string {
 func TestAPainFilePaysTheSameHoweverItIsSaved(t *testing.T) {
 	replace := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(painSample) }
 	for name, text := range map[string]string{
-		"as it is":   painSample,
-		"one line":   replace("\n", ""),
-		"indented":   replace("><", ">\r\n\t<"),
-		"prefixed":   replace("<?", "<?", "</", "</p:", "<", "<p:", "xmlns", "xmlns:p"),
-		"commented":  replace("12.50<", "12<!-- <CdtTrfTxInf> -->.50<", "INV-2", "<![CDATA[INV]]>&#45;2"),
-		"no sum":     replace("<CtrlSum>562.5</CtrlSum>", ""),
-		"a time":     replace("<Dt>2027-01-05</Dt>", "<DtTm>2027-01-05T00:29:59.5+09:00</DtTm>"),
-		"authorised": replace("<NbOfTxs>3", "<Authstn><Cd>AUTH</Cd></Authstn><NbOfTxs>3"),
-		"UTF-16":     logtest.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(replace("UTF-8", "UTF-16"))),
-		"Latin-1":    logtest.Must(charmap.ISO8859_1.NewEncoder().String(replace("UTF-8", "ISO-8859-1"))),
+		"as it is":                painSample,
+		"one line":                replace("\n", ""),
+		"indented":                replace("><", ">\r\n\t<"),
+		"prefixed":                replace("<?", "<?", "</", "</p:", "<", "<p:", "xmlns", "xmlns:p"),
+		"commented":               replace("12.50<", "12<!-- <CdtTrfTxInf> -->.50<", "INV-2", "<![CDATA[INV]]>&#45;2"),
+		"no sum":                  replace("<CtrlSum>562.5</CtrlSum>", ""),
+		"a time":                  replace("<Dt>2027-01-05</Dt>", "<DtTm>2027-01-05T00:29:59.5+09:00</DtTm>"),
+		"authorised":              replace("<NbOfTxs>3", "<Authstn><Cd>AUTH</Cd></Authstn><NbOfTxs>3"),
+		"UTF-16":                  logtest.Must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(replace("UTF-8", "UTF-16"))),
+		"Latin-1 saved as UTF-8":  "\ufeff" + replace("UTF-8", "ISO-8859-1"),
+		"Latin-1 saved as UTF-16": logtest.Must(unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(replace("UTF-8", "ISO-8859-1"))),
+		"Latin-1":                 logtest.Must(charmap.ISO8859_1.NewEncoder().String(replace("UTF-8", "ISO-8859-1"))),
 	} {
 		if got := paysOf(text, painFormat()); got != painPays {
 			t.Errorf("%s: it pays\n%s", name, got)

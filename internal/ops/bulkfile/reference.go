@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -26,11 +27,25 @@ func checkSpelling(text string) error {
 		return fmt.Errorf("its reference, %+q, has accents apart from their letters, so the same bill from another program would look new; "+
 			"unless it was ever sent so, save the file in Unicode's composed form, NFC", text)
 	}
+	if meant := misread(text); meant != "" {
+		return fmt.Errorf("its reference, %q, looks like %q read in the wrong encoding, which would make a paid bill look new; "+
+			"open the file as UTF-8, and have a pain.001 declare the encoding that it is saved in", text, meant)
+	}
 	if (isWordy(first) || numbered) && (isWordy(last) || last == ')') && !strings.ContainsFunc(text, isUnseen) && !strings.Contains(text, "  ") {
 		return nil
 	}
 	return fmt.Errorf("its reference is %+q, and a reference begins and ends with a letter or digit, and has only visible characters and single spaces; "+
 		"a spreadsheet's guard, such as ' or =\"...\", would make a paid bill look new, so take it out", text)
+}
+
+// misread gives the UTF-8 that a text would be if it had been read as Windows-1252, or nothing.
+func misread(text string) string {
+	if isASCII(text) {
+		return ""
+	} else if meant, err := charmap.Windows1252.NewEncoder().String(text); err == nil && utf8.ValidString(meant) {
+		return meant
+	}
+	return ""
 }
 
 func isWordy(r rune) bool { return unicode.IsLetter(r) || unicode.IsNumber(r) || unicode.IsMark(r) }

@@ -28,8 +28,8 @@ const (
 
 var declaredEncoding = regexp.MustCompile(`^\s*<\?xml[^>]*\sencoding\s*=\s*["']([^"']+)`)
 
-// xmlText decodes a text as its start declares. Its byte order mark has had UTF-16 decoded already.
-func xmlText(in io.Reader, start []byte) (io.Reader, error) {
+// xmlText decodes a text as its start declares, unless a byte order mark has had it decoded already: an editor leaves the declaration as it was.
+func (b *builder) xmlText(in io.Reader, start []byte) (io.Reader, error) {
 	declared := declaredEncoding.FindSubmatch(start)
 	if declared == nil || strings.HasPrefix(strings.ToLower(string(declared[1])), "utf") {
 		return in, nil
@@ -37,6 +37,9 @@ func xmlText(in io.Reader, start []byte) (io.Reader, error) {
 	encoding, err := htmlindex.Get(string(declared[1]))
 	if err != nil {
 		return nil, lineError(1, errEncoding)
+	}
+	if b.declared = encoding; b.marked {
+		return in, nil
 	}
 	return encoding.NewDecoder().Reader(in), nil
 }

@@ -78,7 +78,8 @@ func (a *app) batchCloseCommand() *cobra.Command {
 		Use:   "close NAME",
 		Short: "Give up the rest of a batch",
 		Long: `Give up the lines of a batch that are not booked, so that it no longer counts against your bounds.
-A close is final, and stops every sender of that name, even one that has not begun. Send what is still owed under a new name.`,
+A close is final, and stops every sender of that name, even one that has not begun. It rejects the lines that wait for approval.
+Send what is still owed under a new name.`,
 		Example: "  tally batch close payroll-2027-02",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {

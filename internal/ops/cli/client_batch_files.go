@@ -134,7 +134,7 @@ func (a *app) batchUnpaidCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "unpaid FILE --batch NAME",
 		Short: "List the lines that a batch has not paid, as a file",
-		Long: `Print the lines of FILE that neither its batch nor an approver has booked, as they stand there and with their own control total.
+		Long: `Print the lines of FILE that are not booked, by its batch or in any other way, as they stand there and with their own control total.
 Those of a pain.001 are printed as CSV. Correct them, and pay them with tally bulk under a new name. FILE and its flags are as the batch last had them.`,
 		Example: "  tally batch unpaid suppliers.csv --batch suppliers-2027-01-05 --output rest.csv",
 		Args:    cobra.ExactArgs(1),
@@ -146,12 +146,13 @@ Those of a pain.001 are printed as CSV. Correct them, and pay them with tally bu
 		}
 		format.KeepText = true
 		return a.withJob(command.Context(), &job, format, args[0], func(*verify.History) error {
-			left, err := job.Unpaid(command.Context())
+			unpaid, err := job.Unpaid(command.Context())
 			if err != nil {
 				return bulkExit(bulk.Summary{}, err, nil)
 			}
-			if len(left) == 0 {
-				return withExit(exitRefused, fmt.Errorf("the batch %s has paid all its lines, so nothing was written", job.Batch))
+			left := unpaid.Places
+			if warnOfTaken(a.stderr, unpaid.Taken); len(left) == 0 {
+				return withExit(exitRefused, fmt.Errorf("all lines of the batch %s are paid, so nothing was written", job.Batch))
 			}
 			if output == "" {
 				return job.File.WriteLines(a.stdout, left)
@@ -166,6 +167,24 @@ Those of a pain.001 are printed as CSV. Correct them, and pay them with tally bu
 	command.Flags().StringVar(&job.Batch, "batch", "", "the `name` that the file was sent under")
 	command.Flags().StringVar(&output, "output", "", "write the lines to this new `file`")
 	return command
+}
+
+// warnOfTaken names the unpaid lines that must not simply be paid elsewhere.
+func warnOfTaken(w io.Writer, lines []bulk.TakenLine) {
+	const most = 20
+	for _, line := range lines[:min(most, len(lines))] {
+		switch line.Fate {
+		case ledger.FateWaiting:
+			fmt.Fprintf(w, "Line %d: its reference waits for approval in entry %d, and may still be paid.\n", line.Row, line.Entry)
+		case ledger.FateBooked:
+			fmt.Fprintf(w, "Line %d: entry %d has booked its reference with other accounts, another amount or another date.\n", line.Row, line.Entry)
+		default:
+			fmt.Fprintf(w, "Line %d: the ledger cannot know whether it has booked its reference.\n", line.Row)
+		}
+	}
+	if len(lines) > most {
+		fmt.Fprintf(w, "The references of %d more lines wait, or are or may be booked.\n", len(lines)-most)
+	}
 }
 
 // writeNew leaves a file that exists alone, which may be the batch's own.

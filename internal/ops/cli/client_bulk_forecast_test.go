@@ -45,3 +45,32 @@ func TestADryRunDoesNotCountOnFundsThatAPaidLineBroughtAndThatAreSpent(t *testin
 	s.MustRun("transfer", "2", "1", "1")
 	s.MustFail(4, append(send, "--dry-run"), "line 2: overdraft: account 2 would have 49 to spend")
 }
+
+func TestADryRunJudgesFundsAfterLinesWhoseEffectItKnows(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "2", "--amount", "100", "--from", "1")
+	for before, funds := range map[string]string{
+		`{"opaque": "start of day"}`:                                    "100",
+		`{"mandate": {"account": 2, "name": "ann", "limit": 5}}`:        "100",
+		`{"limit": {"account": 2, "credit": 30}}`:                       "130",
+		`{"open": {"account": 5, "count": 3, "amount": 10, "from": 2}}`: "70",
+	} {
+		s.MustFail(4, []string{"bulk", s.writePayable("pay", before+"\n"+transferLine(2, 1, 500)), "--dry-run"}, "line 2: overdraft: account 2 would have "+funds+" to spend")
+	}
+}
+
+func TestTheSameCommandFinishesAFileOfPosts(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	s.MustRun("open", "10", "--issuing", "--asset", "EUR", "--decimals", "2")
+	s.MustRun("open", "11", "--asset", "EUR")
+	s.MustRun("open", "20", "--issuing", "--asset", "JPY", "--decimals", "0")
+	s.MustRun("open", "21", "--asset", "JPY")
+	s.MustRun("hold", "20", "21", "500", "--reference", "ORDER-3", "--for", "1h")
+	s.MustRun("freeze", "11")
+	send := []string{"bulk", s.write("posts.csv", "type,from,to,hold_reference,amount,reference\ntransfer,10,11,,10.00,INV-1\npost,,,ORDER-3,500,CAP-3\nTotal,,,,510.00,\n"), "--batch", "may"}
+	s.MustFail(4, send, "1 booked", "1 refused")
+	s.MustRun("unfreeze", "11")
+	s.MustRun(send...)
+	s.wantBalance(11, 1000)
+	s.wantBalance(21, 500)
+}

@@ -40,6 +40,7 @@ type wait struct {
 	sender, text, essence string
 	expires               int64
 	rule                  *rule
+	batch                 *batch // the last that had it as a line, from version 7 on
 }
 
 type approvals struct {
@@ -148,7 +149,7 @@ func (l *Ledger) beginWait(c Command) Code {
 		return full
 	}
 	l.meet(l.submitter)
-	l.waits = append(l.waits, &wait{l.index, l.submitter, c.Under.Text, c.essence(), l.time + first.timeout, first})
+	l.waits = append(l.waits, &wait{l.index, l.submitter, c.Under.Text, c.essence(), l.time + first.timeout, first, nil})
 	l.entry, l.waited[l.index] = l.index, first
 	return Waiting
 }

@@ -92,7 +92,7 @@ func (l *Ledger) keepRefusal(c Command, code Code) {
 	case l.version < 5 || c.Under == nil || c.Under.Text == "" || c.Approves != nil || slices.Contains([]Code{Duplicate, referenceReused, outOfTurn, Waiting}, code):
 	case code == OK && l.version >= 6:
 		delete(l.meet(l.submitter).refused, c.Under.Text)
-	case code == OK, code == displaced && (l.version < 6 || !hadItsTurn):
+	case code == OK, code == displaced && (l.version < 6 || !hadItsTurn), code == denied && l.version >= 7 && !hadItsTurn:
 	case l.version >= 6:
 		l.endWait(l.waitUnder(l.submitter, c.Under.Text))
 		l.meet(l.submitter).refused[c.Under.Text] = refusal{entry: l.index}

@@ -1,0 +1,184 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tally/client"
+	"tally/internal/ops/bulkfile"
+	"tally/ledger"
+)
+
+// A file that is corrected may come back with other references: a spreadsheet takes 3/2027 for a date, or an editor spoils an accent.
+// No list of spellings can catch that. So a new batch's file is tied to the batches that it may correct, and compared with what those paid.
+
+// recentFor, and up to a day more, is how long a batch with unpaid lines is tied to a file that shares no reference with it.
+// So next week's file is not.
+const recentFor = 5 * 24 * time.Hour
+
+// correction compares one file with the owner's batches.
+type correction struct {
+	*Job
+	tried, booked []uint64 // the entries of the file's references, in order
+	// These are of the lines whose references were never tried.
+	equals   []uint64              // the newest entry with the same accounts and amount as each that has one, in order
+	contents map[ledger.Digest]int // their rows
+	madeFor  map[string]int        // a row for each name that tally batch references was given
+
+	references map[string]bool // of all lines
+	has        map[ledger.Digest]bool
+}
+
+// checkCorrection refuses a file that would pay again, under a new reference, what a batch that it may correct has paid.
+func (j *Job) checkCorrection(ctx context.Context) error {
+	batches, err := j.pastBatches(ctx)
+	batches = slices.DeleteFunc(batches, func(b ledger.PastBatch) bool { return slices.Contains(j.NotCorrecting, b.Name) })
+	_, _, made := bulkfile.CutMadeReference(j.referenceAt(0))
+	for place := 1; !made && len(batches) > 0 && place < j.File.Len(); place++ {
+		_, _, made = bulkfile.CutMadeReference(j.referenceAt(uint32(place)))
+	}
+	if err != nil || len(batches) == 0 || !made && !slices.ContainsFunc(batches, isUnfinished) {
+		return err
+	}
+	c := &correction{Job: j}
+	if err := c.findNewLines(ctx); err != nil || len(c.contents) == 0 {
+		return err
+	}
+	var first error
+	var flags strings.Builder
+	for _, b := range batches {
+		var found repeat
+		if err := c.compare(ctx, b); errors.As(err, &found) {
+			if fmt.Fprintf(&flags, " --not-correcting %s", b.Name); first == nil {
+				first = found
+			}
+		} else if err != nil {
+			return err
+		}
+	}
+	if first == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %w, so nothing was sent: %w. If it does, give each line the reference that it had there, or send only what tally batch unpaid lists. "+
+		"Only if all its lines with new references are further bills, add%s", j.File.Name, ErrCorrects, first, &flags)
+}
+
+func isUnfinished(b ledger.PastBatch) bool { return b.Unsent || b.Refused }
+
+// repeat says why a batch may have paid one of the file's new lines.
+type repeat string
+
+func (r repeat) Error() string { return string(r) }
+
+func (c *correction) findNewLines(ctx context.Context) error {
+	tries, err := c.triesOfLines(ctx, placesFrom(0, c.File.Len()))
+	if err != nil {
+		return err
+	}
+	c.contents, c.madeFor = map[ledger.Digest]int{}, map[string]int{}
+	var payments []ledger.Transfer // the first of each new line
+	for place, try := range tries {
+		if try.Fate == ledger.FateBooked {
+			c.booked = append(c.booked, try.Entry)
+		}
+		if try.Fate != ledger.FateUntried {
+			c.tried = append(c.tried, try.Entry)
+			continue
+		}
+		line := c.File.Line(place)
+		plain, reference := ledger.Unwrap(line.Command())
+		if _, posts := plain.(ledger.Post); posts || !ledger.MayRepeat(plain) { // A hold is posted, and an account opened, only once.
+			continue
+		}
+		c.contents[ledger.ContentsOf(plain)], payments = line.Row, append(payments, ledger.PaymentsOf(plain)[0])
+		if name, _, made := bulkfile.CutMadeReference(reference.Text); made && c.madeFor[name] == 0 {
+			c.madeFor[name] = line.Row
+		}
+	}
+	c.equals, err = c.newestEquals(ctx, len(payments), func(i int) ledger.Command { return payments[i] })
+	for _, entries := range [][]uint64{c.tried, c.booked, c.equals} {
+		slices.Sort(entries)
+	}
+	return err
+}
+
+// during says that one of some entries, which are in order, came while a batch was open.
+func during(b ledger.PastBatch, entries []uint64) bool {
+	at, _ := slices.BinarySearch(entries, b.Began)
+	return at < len(entries) && (b.Closed == 0 || entries[at] <= b.Closed)
+}
+
+// compare gives a [repeat] if the file may correct a batch, and lacks a reference under which that may have paid a new line.
+func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
+	newestEqual := c.equals[len(c.equals)-1]
+	// A made reference changes with its line's accounts and amount, so any line of that name may be a paid one.
+	byName := len(c.madeFor) > 0 && during(b, c.booked) || c.madeFor[b.Name] != 0 && !b.Unsent
+	// A batch whose refused lines have all been paid since is as complete as one that had none.
+	recent := (b.Unsent || !b.Settled) && c.logTime.Sub(time.UnixMilli(b.PaidBy)) < recentFor
+	byContents := isUnfinished(b) && (newestEqual > b.Began || b.Unlisted > 0) && (recent || during(b, c.tried))
+	if !byName && !byContents {
+		return nil
+	} else if b.Unlisted > 0 {
+		return repeat(fmt.Sprintf("the batch %s no longer lists what it has paid", b.Name))
+	}
+	lacking, err := c.lackingLines(ctx, b)
+	if !byName {
+		lacking = slices.DeleteFunc(lacking, func(entry uint64) bool { return entry > newestEqual })
+	}
+	if err != nil {
+		return err
+	}
+	// The newest equal payments come first, since one of them mostly settles it.
+	likely := slices.DeleteFunc(slices.Clone(lacking), func(entry uint64) bool {
+		_, isEqual := slices.BinarySearch(c.equals, entry)
+		return !isEqual
+	})
+	lacking = append(likely[:min(len(likely), readsAtOnce)], lacking...)
+	return readEach(ctx, c.Cluster, c.Patience, len(lacking), func(ctx context.Context, i int) error {
+		paid, err := c.commandAt(ctx, lacking[i])
+		if errors.Is(err, client.ErrPruned) {
+			return repeat(fmt.Sprintf("the batch %s has paid a line that this file lacks, in entry %d, which is pruned", b.Name, lacking[i]))
+		} else if err != nil {
+			return err
+		}
+		plain, reference := ledger.Unwrap(paid)
+		name, _, made := bulkfile.CutMadeReference(reference.Text)
+		switch row := c.contents[ledger.ContentsOf(plain)]; {
+		case reference.Text == "" || c.references[reference.Text]: // The ledger judges those.
+		case byContents && row != 0:
+			return repeat(fmt.Sprintf("line %d has a new reference, and the batch %s, which left lines unpaid, has paid its equal in entry %d under %+q, which this file lacks", row, b.Name, lacking[i], reference.Text))
+		case byName && made && c.madeFor[name] != 0:
+			return repeat(fmt.Sprintf("line %d has a new reference of the name %s, and may be a changed form of what the batch %s has paid in entry %d [%s], which this file lacks",
+				c.madeFor[name], name, b.Name, lacking[i], ledger.Describe(ledger.Referenced{Reference: reference, Command: plain})))
+		}
+		return nil
+	})
+}
+
+// lackingLines gives the entries of a batch's booked lines that are not in the file. It gives none if the file is exactly the batch's rest.
+func (c *correction) lackingLines(ctx context.Context, b ledger.PastBatch) (entries []uint64, _ error) {
+	listed, err := c.listBooked(ctx, b.Name, 0, b.Booked)
+	if err != nil {
+		return nil, err
+	}
+	if c.has == nil {
+		c.has, c.references = make(map[ledger.Digest]bool, len(c.names)), make(map[string]bool, len(c.names))
+		for place, name := range c.names {
+			c.has[name], c.references[c.referenceAt(uint32(place))] = true, true
+		}
+	}
+	whole := slices.Clone(c.names)
+	for _, line := range listed {
+		if !c.has[line.Name] {
+			whole, entries = append(whole, line.Name), append(entries, line.Entry)
+		}
+	}
+	if ledger.FileDigest(whole) == b.File {
+		return nil, nil
+	}
+	return entries, nil
+}
