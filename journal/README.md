@@ -174,7 +174,9 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [bulk-submit](bulk-submit.md) | A file's progress, kept as ids | **Replaced** by [named-batches](named-batches.md). |
 | [references-on-disk](references-on-disk.md) | Old references on the voters' disks | **In part replaced.** Runs are [kept for good](references-that-last.md). |
 | [audit-queries](audit-queries.md) | Postings, lists of accounts, and an export to PostgreSQL | |
-| [files-by-reference](files-by-reference.md) | Paying a file by its references, and checking it by its total | |
+| [files-by-reference](files-by-reference.md) | Paying a file by its references, and checking it by its total | **In part replaced.** [No check gives up](a-check-runs-to-its-end.md), and [nothing is waived unasked](a-file-and-its-correction.md). |
+| [a-check-runs-to-its-end](a-check-runs-to-its-end.md) | Reading a file with no bound at which a check gives up, and what that refuses | |
+| [a-file-and-its-correction](a-file-and-its-correction.md) | Tying a file to the batches that it may correct, and to payments with no reference | |
 | [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |

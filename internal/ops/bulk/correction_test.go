@@ -156,8 +156,9 @@ func TestLinesThatAreBookedElsewhereAreNotListedAsUnpaid(t *testing.T) {
 	inBothVersions(t, func(w *world) {
 		const rows = "1,2,1,A 2,3,50,B 2,4,50,C 2,5,50,D 2,6,50,E"
 		w.want(w.job("may", rows), "4 refused")
-		w.must(pay(1, 2, 500), referenced("C", pay(2, 4, 50)), referenced("D", pay(2, 5, 51)))
+		w.must(pay(1, 2, 500))
 		w.want(w.job("may-rest", "2,3,50,B"), "ok, 1 booked")
+		w.want(w.job("others", "2,4,50,C 2,5,51,D"), "ok, 2 booked")
 		if left, err := w.job("may", rows).Unpaid(t.Context()); err != nil || fmt.Sprint(left.Places) != "[3 4]" || len(left.Taken) != 1 || left.Taken[0].Row != 5 {
 			t.Errorf("%+v, %v", left, err)
 		}

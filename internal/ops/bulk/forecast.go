@@ -60,11 +60,11 @@ type forecast struct {
 	fresh    client.Freshness
 
 	numbers  []uint64   // every account that the file's payments name, in order
-	accounts []standing // of each of those
+	accounts []prospect // of each of those
 }
 
-// standing is what the forecast knows of an account.
-type standing struct {
+// prospect is what the forecast knows of an account.
+type prospect struct {
 	refusal       ledger.Code // OK if the account can pay and be paid
 	limited       bool        // whether funds limits what it can pay
 	funds, credit int64       // The first includes the second.
@@ -120,7 +120,7 @@ func (f *forecast) readAccounts(ctx context.Context) error {
 	}
 	slices.Sort(f.numbers)
 	f.numbers = slices.Compact(f.numbers)
-	f.accounts = make([]standing, len(f.numbers))
+	f.accounts = make([]prospect, len(f.numbers))
 	return readEach(ctx, f.reader, f.patience, len(f.numbers), func(ctx context.Context, i int) error {
 		switch a, err := f.reader.Balance(ctx, f.numbers[i], f.fresh); {
 		case errors.Is(err, client.ErrNotFound):
@@ -133,7 +133,7 @@ func (f *forecast) readAccounts(ctx context.Context) error {
 		case a.Frozen:
 			f.accounts[i].refusal = ledger.Frozen
 		default:
-			f.accounts[i] = standing{limited: !a.Issuing, funds: add(a.Balance-a.Held, a.Credit), credit: a.Credit}
+			f.accounts[i] = prospect{limited: !a.Issuing, funds: add(a.Balance-a.Held, a.Credit), credit: a.Credit}
 		}
 		return nil
 	})
@@ -162,7 +162,7 @@ func (f *forecast) walk(booked []bool) (problems []Problem) {
 		}
 		line := f.file.Line(place)
 		command, _ := ledger.Unwrap(line.Command())
-		var opened []*standing
+		var opened []*prospect
 		switch c := command.(type) {
 		case ledger.Open:
 			opened = f.open(accounts, c)
@@ -185,18 +185,18 @@ func (f *forecast) walk(booked []bool) (problems []Problem) {
 	return problems
 }
 
-func (f *forecast) open(accounts []standing, open ledger.Open) (opened []*standing) {
+func (f *forecast) open(accounts []prospect, open ledger.Open) (opened []*prospect) {
 	first, _ := slices.BinarySearch(f.numbers, open.Account)
 	for i := first; i < len(f.numbers) && f.numbers[i]-open.Account < uint64(max(open.Count, 1)); i++ {
 		if accounts[i].refusal == ledger.NoAccount {
-			accounts[i], opened = standing{limited: !open.Issuing}, append(opened, &accounts[i])
+			accounts[i], opened = prospect{limited: !open.Issuing}, append(opened, &accounts[i])
 		}
 	}
 	return opened
 }
 
 // pay books one command's payments together or not at all, on each account's net change. Unless credits is set, no account gains.
-func (f *forecast) pay(accounts []standing, payments []ledger.Transfer, credits, judgeFunds bool) (_ ledger.Code, detail string) {
+func (f *forecast) pay(accounts []prospect, payments []ledger.Transfer, credits, judgeFunds bool) (_ ledger.Code, detail string) {
 	changes := map[int]int64{}
 	var payers []int
 	for _, p := range payments {

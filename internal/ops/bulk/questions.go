@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tally/client"
+	"tally/internal/ops/standing"
 	"tally/ledger"
 )
 
@@ -58,18 +59,12 @@ func (j *Job) tryUnderVersion6(ctx context.Context, text string) (none ledger.Tr
 	if (ledger.Reference{Text: text}).Check() != nil {
 		return none, nil //nolint:nilerr // Nothing can be booked under it.
 	}
-	// In this order, an approval between the two reads is not missed.
-	if entry, _, err := j.Cluster.WaitOf(ctx, "", text, j.fresh); err != nil || entry != 0 {
-		return ledger.Try{Fate: ledger.FateWaiting, Entry: entry}, err
-	}
-	found, err := j.Cluster.FindReference(ctx, "", ledger.Reference{Text: text}, j.fresh)
-	switch {
-	case errors.Is(err, client.ErrNotFound):
-		return none, nil
-	case errors.Is(err, client.ErrForgotten):
+	now, err := standing.Of(ctx, j.Cluster, "", ledger.Reference{Text: text}, j.fresh)
+	if errors.Is(err, client.ErrForgotten) {
 		return ledger.Try{Fate: ledger.FateUnknown}, nil
 	}
-	return ledger.Try{Fate: ledger.FateBooked, Entry: found.Index}, err
+	fates := [...]ledger.Fate{standing.Unbooked: ledger.FateUntried, standing.Booked: ledger.FateBooked, standing.Waiting: ledger.FateWaiting}
+	return ledger.Try{Fate: fates[now.State], Entry: now.Entry}, err
 }
 
 func (j *Job) triesOfLines(ctx context.Context, places []uint32) ([]ledger.Try, error) {
