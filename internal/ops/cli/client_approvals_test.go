@@ -67,7 +67,6 @@ func TestALineThatWasApprovedIsNotListedAsUnpaid(t *testing.T) {
 	s.MustRun("approver", "1", "carol", "--over", "10")
 	file := s.writePayable("pay", transferLine(1, 2, 111)+transferLine(1, 2, 5)+transferLine(1, 2, 222))
 	entries := regexp.MustCompile(`(\d+) +waiting`).FindAllStringSubmatch(s.want(4, "waiting", "bulk", file, "--batch", "may"), -1)
-	s.MustRun("batch", "close", "may")
 	s.MustRun("approve", entries[0][1], "--connection", s.UserDir("carol"))
 	if rest := s.MustRun("batch", "unpaid", file, "--batch", "may"); !strings.Contains(rest, `{"total": 222}`) {
 		t.Errorf("only the third line is unpaid, and it lists:\n%s", rest)

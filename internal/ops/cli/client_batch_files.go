@@ -152,7 +152,7 @@ Those of a pain.001 are printed as CSV. Correct them, and pay them with tally bu
 			}
 			left := unpaid.Places
 			if warnOfTaken(a.stderr, unpaid.Taken); len(left) == 0 {
-				return withExit(exitRefused, fmt.Errorf("all lines of the batch %s are paid, so nothing was written", job.Batch))
+				return withExit(exitRefused, fmt.Errorf("the batch %s has paid all its lines, or they are booked in another way, so nothing was written", job.Batch))
 			}
 			if output == "" {
 				return job.File.WriteLines(a.stdout, left)

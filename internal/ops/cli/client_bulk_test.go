@@ -239,7 +239,10 @@ func TestBatchesOfTheLastReleaseAreFinishedAfterTheUpgrade(t *testing.T) {
 	}
 	s.MustRun("batch", "close", "plain")
 	s.MustRun("batch", "references", plain[0], "--total", "17", "--name", "june")
-	s.want(0, "3 booked", "bulk", filepath.Join(s.dir, "plain.june.csv"), "--batch", "june")
+	june := []string{"bulk", filepath.Join(s.dir, "plain.june.csv"), "--batch", "june"}
+	advice := regexp.MustCompile(`--waive-before (\d+)`).FindStringSubmatch(s.Run(june...).Stderr)
+	s.wantBalance(3, 10)
+	s.want(0, "3 booked", append(june, "--waive-before", advice[1])...)
 	for account, want := range map[int]int{2: lines, 3: 20, 4: 14} {
 		s.wantBalance(account, want)
 	}
