@@ -89,8 +89,8 @@ type PastBatch struct {
 	Name string
 	File Digest
 	// Closed is the entry that last closed it, or zero while it is open.
-	Began, Closed    uint64
-	Booked, Unlisted uint32
+	Began, Closed              uint64
+	Booked, Repeated, Unlisted uint32
 	// Unsent and Refused say that its newest run has such lines.
 	Unsent, Refused bool
 	// Settled says that every line which it had refused is known to be booked since.
@@ -111,7 +111,7 @@ func PastBatchesQuery(before uint64) []byte {
 func ParsePastBatches(answer []byte) (batches []PastBatch, _ error) {
 	r := wire.NewReader(answer)
 	for r.Len() > 0 && r.Err() == nil {
-		batches = append(batches, PastBatch{r.Text(), readDigest(r), r.U64(), r.U64(), r.U32(), r.U32(), r.Bool(), r.Bool(), r.Bool(), r.I64()})
+		batches = append(batches, PastBatch{r.Text(), readDigest(r), r.U64(), r.U64(), r.U32(), r.U32(), r.U32(), r.Bool(), r.Bool(), r.Bool(), r.I64()})
 	}
 	return batches, r.Done()
 }
@@ -131,6 +131,7 @@ func (b *book) answerPastBatches(owner string, before uint64) []byte {
 		w.U64(r.u64(batchBeganAt))
 		w.U64(r.u64(batchClosedAt))
 		w.U32(r.u32(batchBookedAt))
+		w.U32(r.u32(batchRepeatedAt))
 		w.U32(r.u32(batchUnlistedAt))
 		w.Bool(r.u32(batchDoneAt) < r.u32(batchLinesAt))
 		w.Bool(r.u32(batchRefusedAt) > 0)

@@ -37,11 +37,7 @@ type correction struct {
 func (j *Job) checkCorrection(ctx context.Context) error {
 	batches, err := j.pastBatches(ctx)
 	batches = slices.DeleteFunc(batches, func(b ledger.PastBatch) bool { return slices.Contains(j.NotCorrecting, b.Name) })
-	_, _, made := bulkfile.CutMadeReference(j.referenceAt(0))
-	for place := 1; !made && len(batches) > 0 && place < j.File.Len(); place++ {
-		_, _, made = bulkfile.CutMadeReference(j.referenceAt(uint32(place)))
-	}
-	if err != nil || len(batches) == 0 || !made && !slices.ContainsFunc(batches, isUnfinished) {
+	if err != nil || len(batches) == 0 || !j.File.HasMadeReferences && !slices.ContainsFunc(batches, isUnfinished) {
 		return err
 	}
 	c := &correction{Job: j}
@@ -119,14 +115,17 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 	byName := len(c.madeFor) > 0 && during(b, c.booked) || c.madeFor[b.Name] != 0 && !b.Unsent
 	// A batch whose refused lines have all been paid since is as complete as one that had none.
 	recent := (b.Unsent || !b.Settled) && c.logTime.Sub(time.UnixMilli(b.PaidBy)) < recentFor
-	byContents := isUnfinished(b) && (newestEqual > b.Began || b.Unlisted > 0) && (recent || during(b, c.tried))
+	shares := during(b, c.tried)
+	// The payment of a line that was booked before is older than the batch, and the ledger may have lost its note.
+	mayHaveEqual := newestEqual > b.Began || b.Unlisted > 0 || b.Repeated > 0 && (newestEqual != 0 || shares)
+	byContents := isUnfinished(b) && mayHaveEqual && (recent || shares)
 	if !byName && !byContents {
 		return nil
 	} else if b.Unlisted > 0 {
 		return repeat(fmt.Sprintf("the batch %s no longer lists what it has paid", b.Name))
 	}
 	lacking, err := c.lackingLines(ctx, b)
-	if !byName {
+	if !byName && b.Repeated == 0 {
 		lacking = slices.DeleteFunc(lacking, func(entry uint64) bool { return entry > newestEqual })
 	}
 	if err != nil {

@@ -50,6 +50,14 @@ func TestACorrectedFileDoesNotPayAgainUnderAChangedReference(t *testing.T) {
 	})
 }
 
+func TestALineThatItsBatchFoundBookedIsNotPaidByTheCorrection(t *testing.T) {
+	inBothVersions(t, func(w *world) {
+		w.must(referenced("3/2027", pay(1, 2, 7)))
+		w.want(w.job("may", "1,2,7,3/2027 1,999,5,B"), "0 booked, 1 before, 1 refused")
+		w.want(w.job("may-2", "1,2,7,Mar-27 1,3,5,B"), "--not-correcting may")
+	})
+}
+
 func TestTheRestOfABatchAndNextMonthsRentsNeedNoFlag(t *testing.T) {
 	inBothVersions(t, func(w *world) {
 		w.want(w.job("january", "1,2,7,JAN-1 1,3,7,JAN-2"), "ok")

@@ -148,7 +148,7 @@ func (j *Job) batchesUnderVersion6(ctx context.Context) ([]ledger.PastBatch, err
 			return nil, err
 		}
 		// A refused line is as good as unsent, since its reference looks untried.
-		b := ledger.PastBatch{Name: newest[i].Name, File: s.File, Began: s.Began, Booked: s.Booked, Unlisted: s.Unlisted, Unsent: s.Done < s.Lines || s.Refused > 0, PaidBy: j.logTime.UnixMilli()}
+		b := ledger.PastBatch{Name: newest[i].Name, File: s.File, Began: s.Began, Booked: s.Booked, Repeated: s.Repeated, Unlisted: s.Unlisted, Unsent: s.Done < s.Lines || s.Refused > 0, PaidBy: j.logTime.UnixMilli()}
 		if b.Unsent && b.Booked > 0 {
 			if begun, err := j.Cluster.Entry(ctx, b.Began, j.fresh); err == nil { // If not, it counts as recent.
 				b.PaidBy = begun.Entry.ID.Time()

@@ -77,6 +77,8 @@ type File struct {
 	// Neither stops the reading, since an earlier release may have paid such lines.
 	Unreferenced int
 	Misspelt     error
+	// HasMadeReferences says that [CutMadeReference] takes one of its references.
+	HasMadeReferences bool
 
 	format   Format
 	source   source
@@ -303,6 +305,9 @@ func (b *builder) add(row int, c checked) error {
 		b.references[c.twinKey] = uint32(row)
 	}
 	b.Misspelt = cmp.Or(b.Misspelt, lineError(row, c.misspelt))
+	if !b.HasMadeReferences {
+		_, _, b.HasMadeReferences = CutMadeReference(c.reference)
+	}
 	b.append(row, c)
 	return nil
 }
