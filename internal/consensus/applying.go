@@ -29,14 +29,14 @@ func (c *Core) peersApplying() (keepingUp, behind int) {
 }
 
 // MayOutrunApplying reports that more commits may wait than do now. Otherwise the caller must run the core no faster than it applies them.
-// Before rules 6 no peer could say that it is behind too. Nothing can be applied beyond a gap, so any less room would stop the log.
+// Before rules 6 no peer could say that it is behind too.
 func (c *Core) MayOutrunApplying() bool {
 	_, behind := c.peersApplying()
-	return c.HasGap() || c.sixthRules && behind == 0 && c.since(c.applying.sparedAt) < c.cfg.Timing.Outage()
+	return c.sixthRules && behind == 0 && c.since(c.applying.sparedAt) < c.cfg.Timing.Outage()
 }
 
 // Outpaced reports that a peer would give a client its receipt far sooner.
 func (c *Core) Outpaced() bool {
 	keepingUp, _ := c.peersApplying()
-	return (c.applying.behind || c.HasGap()) && keepingUp > 0
+	return c.applying.behind && keepingUp > 0
 }

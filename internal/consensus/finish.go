@@ -21,9 +21,22 @@ type Unfinished struct {
 	// Unslotted are those of them that can be put in order.
 	Unslotted Unslotted
 	// PastGap is the log's size after the journal's last vote, if a gap lies before that, and otherwise zero.
-	// Those votes can be finished only on a log that has the gap's entries.
+	// Only the sixth release leaves such votes, and they can be finished only on a log that has the gap's entries.
 	PastGap uint64
 }
+
+// End is the log's size after the last of the blocks and votes, or zero if there are none.
+func (u Unfinished) End() uint64 {
+	if n := len(u.Tails); n > 0 {
+		return u.Tails[n-1].Size
+	} else if n := len(u.Blocks); n > 0 {
+		return u.Blocks[n-1].Certificate.Size
+	}
+	return 0
+}
+
+// Reach is how many entries the voter may have signed, or zero if the log has them all.
+func (u Unfinished) Reach() uint64 { return max(u.End(), u.PastGap) }
 
 // Finish replays a journal as a start does. It needs only the Trust, Order, IDs and Verify of cfg.
 func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
@@ -32,8 +45,6 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 	if err != nil {
 		return u, err
 	}
-	bridges := c.bridges.replayed
-	c.bridges.replayed = nil
 	c.advance()
 	for _, commit := range c.out.Commits {
 		if commit.Block != nil {
@@ -53,12 +64,11 @@ func Finish(cfg Config, records []Record) (u Unfinished, _ error) {
 	}
 	top := c.linkAt(len(c.chain))
 	u.Left, u.Unslotted = c.countLeft(top.order), c.unslotted(top, records)
-	c.window.truncate(top.tail.Size) // The unslotted entries have left their ids there.
-	c.bridges.replayed = bridges
-	if c.advance(); c.HasGap() {
-		u.PastGap = c.linkAt(len(c.chain)).tail.Size
+	if c.HasGap() {
+		c.window.truncate(top.tail.Size) // The unslotted entries have left their ids there.
+		u.PastGap, err = c.sizePastGaps()
 	}
-	return u, nil
+	return u, err
 }
 
 func (c *Core) countLeft(top order) (left uint64) {

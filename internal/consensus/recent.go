@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tally/internal/consensus/position"
 	"tally/verify"
 )
 
@@ -66,22 +65,19 @@ func (c *Core) retell(seat int) {
 // proveBase sends the last certificate to each peer that may lack it. This voter's status tells them that it is ahead, so they wait,
 // and they may be unable to call its feed. But one of them signed that slot, and so has all else in its journal (R5).
 // If that one has forgotten it, this finds it out, provided that there are counts (R9).
-// The same goes for the end of each gap, which that signer can fill only once it has the certificate.
 func (c *Core) proveBase() {
-	for _, cert := range c.bridges.gaps {
-		c.prove(cert)
+	if c.proveGaps(); c.proof.Cluster == c.cluster {
+		c.prove(certifiedBy(c.proof))
 	}
-	c.prove(c.proof)
 }
 
-func (c *Core) prove(cert verify.Certificate) {
-	at := position.Of(cert.Tail)
+func (c *Core) prove(cert Certified) {
 	for seat, s := range c.members.Seats {
-		if seat == c.me || c.fresh(seat) && at.Before(c.peers[seat].status.Certified) || !c.guard.Counting() || cert.Cluster != c.cluster {
+		if seat == c.me || c.fresh(seat) && cert.At.Before(c.peers[seat].status.Certified) || !c.guard.Counting() {
 			continue
 		}
 		for _, signature := range cert.Signatures {
-			c.send(s.Identity, Signature{at, cert.Chain, signature})
+			c.send(s.Identity, Signature{cert.At, cert.Chain, signature})
 		}
 	}
 }

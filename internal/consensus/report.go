@@ -24,7 +24,6 @@ const (
 // Counts are totals since the process started.
 type Counts struct {
 	Certificates, Terms, Hedges, SlowDecisions uint64
-	Bridges                                    uint64 // crossed
 	SecondCopies                               uint64 // of batches, passed on or sent again
 }
 

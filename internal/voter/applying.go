@@ -43,6 +43,6 @@ func (s *session) applyingConditions() []condition {
 		return nil
 	}
 	return []condition{{"voter_applying_behind",
-		fmt.Sprintf("this voter has applied far less of the log than a peer, and leaves commands to that one; the waiting blocks fill %.0f%% of their room, and it votes until that is full", 100*s.commits.filledShare()),
+		fmt.Sprintf("this voter applies the log more slowly than a peer, and leaves commands to that one; the waiting blocks fill %.0f%% of their room, and it votes until that is full", 100*s.commits.filledShare()),
 		"Give its host more processor time, or move the seat with `tally replace`. Until then, do not stop another voter."}}
 }

@@ -27,8 +27,7 @@ type commitQueue struct {
 	filled, room       sync.Cond
 	unchecked, checked commitLine
 	closed             bool
-	gap                bool // the core has one, and so must never wait here
-	limit, most        int  // the cost at which the core waits, and the highest that this may be
+	limit, most        int // the cost at which the core waits, and the highest that this may be
 	behind             atomic.Bool
 }
 
@@ -70,7 +69,7 @@ func newCommitQueue(most int) *commitQueue {
 func (q *commitQueue) push(c commit) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.unchecked.push(c); q.cost() > behindFrom || c.gap != nil {
+	if q.unchecked.push(c); q.cost() > behindFrom {
 		q.behind.Store(true)
 	}
 }
@@ -99,7 +98,7 @@ func (q *commitQueue) filledShare() float64 {
 func (q *commitQueue) awaitRoom() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for !q.closed && !q.gap && q.full() {
+	for !q.closed && q.full() {
 		q.room.Wait()
 	}
 }
@@ -107,18 +106,7 @@ func (q *commitQueue) awaitRoom() {
 func (q *commitQueue) hasRoom() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.gap || !q.full()
-}
-
-// noteGap says whether the core has a gap. It reports whether the core would otherwise wait.
-func (q *commitQueue) noteGap(gap bool) (full bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if gap && !q.gap {
-		q.room.Broadcast()
-	}
-	q.gap = gap
-	return q.full()
+	return !q.full()
 }
 
 func (q *commitQueue) full() bool {
@@ -157,7 +145,7 @@ func (q *commitQueue) work(check, apply func(commit) error, report func(commit))
 			continue
 		}
 		q.aside(func() { err = apply(c) })
-		if q.cost() < behindUntil && !q.gap {
+		if q.cost() < behindUntil {
 			q.behind.Store(false)
 		}
 		if line.busy = false; err == nil {

@@ -29,6 +29,13 @@ func TestNoCoreStartsOnTheIDsOfALogThatHasMovedToASnapshot(t *testing.T) {
 }
 
 func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
+	for _, byEarlierProcess := range []bool{false, true} {
+		checkOriginAfterJump(t, byEarlierProcess)
+	}
+}
+
+func checkOriginAfterJump(t *testing.T, byEarlierProcess bool) {
+	t.Helper()
 	log := logtest.New("jump")
 	vote := consensus.Recorder{At: position.Position{Slot: 1}, Step: 4, Vote: consensus.Proposal{Priority: math.MaxUint64, Value: consensus.Value{Now: logtest.Start}}}
 	v := voterBeforeItsCore(t, log, []consensus.Record{vote, consensus.Stamp{Cluster: log.Genesis.ID()}})
@@ -37,10 +44,13 @@ func TestAJumpBeforeTheFirstCoreLeavesAVoterWhatItsJournalHeld(t *testing.T) {
 
 	tree := logtest.Must(verify.NewFrontier(8, make([]verify.Hash, 1)))
 	testkit.Must(t, v.cfg.Replica.Store().Install(store.Anchor{Entries: tree, Results: tree}, nil))
+	if byEarlierProcess {
+		v.found = nil
+	}
 	origin := logtest.Must(v.presentOrigin())
 	for slot, forgotten := range map[verify.Slot]bool{1: false, 2: true} {
 		if origin.Forgot(idleBlock(log, slot, 0).Certificate, v.keys.public()) != forgotten {
-			t.Errorf("its signature of slot %d counts as forgotten: %v", slot, !forgotten)
+			t.Errorf("its signature of slot %d counts as forgotten: %v; after a restart: %v", slot, !forgotten, byEarlierProcess)
 		}
 	}
 }

@@ -41,13 +41,7 @@ func (v *Voter) refuseJump(size uint64) error {
 	if err != nil {
 		return err
 	}
-	var voted uint64
-	if n := len(u.Tails); n > 0 {
-		voted = u.Tails[n-1].Size
-	} else if n := len(u.Blocks); n > 0 {
-		voted = u.Blocks[n-1].Certificate.Size
-	}
-	if size < voted {
+	if voted := u.End(); size < voted { // Votes past a gap do not count, since only a snapshot may be left to fill that.
 		return fmt.Errorf("its snapshot is at index %d, and this voter waits for one past its own votes, at %d", size, voted)
 	}
 	return nil

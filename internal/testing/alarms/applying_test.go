@@ -1,10 +1,12 @@
 package alarms_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tally/client"
 	testkit "tally/internal/testing/kit"
@@ -46,10 +48,9 @@ func TestAVoterThatAppliesNothingStaysInTheQuorumAndLosesNothingInACrash(t *test
 	})
 }
 
-func TestAVoterThatHasMissedMessagesAndAppliesNothingCarriesTheLog(t *testing.T) {
+func TestAVoterThatHasMissedMessagesCarriesTheLogOnlyOnceItHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	released := filepath.Join(t.TempDir(), "released")
-	hangs := counter.Flag + "hangs=" + released
 	c := testcluster.Start(t, testcluster.Options{Machine: counter.Name, Args: []string{counter.Flag + "sound"}})
 	a, slow := c.Voters[0], c.Voters[1]
 	slow.Stop()
@@ -58,19 +59,17 @@ func TestAVoterThatHasMissedMessagesAndAppliesNothingCarriesTheLog(t *testing.T)
 	testkit.Must(t, err)
 	c.Fill(3000, 100)
 	c.Voters[2].Stop()
-	for range 2 { // The second start has only its journal to go by.
-		slow.Start(hangs)
-		c.Fill(100, 100)
-		again, err := c.Client("admin").Submit(c.Context(), missed)
-		if testkit.Must(t, err); again.Index != first.Index {
-			t.Errorf("a resend got index %d, and the receipt has %d", again.Index, first.Index)
-		}
-		slow.AwaitOwnAlarm("voter_applying_behind")
-		slow.Kill()
+	slow.Start(counter.Flag + "hangs=" + released)
+	briefly, cancel := context.WithTimeout(c.Context(), 5*time.Second)
+	defer cancel()
+	if early, err := user.Submit(briefly, client.Command{ID: client.NewID(), Opaque: true, Data: []byte("x")}); err == nil {
+		t.Errorf("it has signed entry %d, and lacks entry %d", early.Index, first.Index)
 	}
-	slow.Start(hangs)
-	load := c.StartLoad()
 	testkit.Must(t, os.WriteFile(released, nil, 0o600))
-	slow.AwaitCleared("voter_applying_behind")
-	load.Finish(a, slow)
+	c.Fill(100, 100)
+	again, err := c.Client("admin").Submit(c.Context(), missed)
+	if testkit.Must(t, err); again.Index != first.Index {
+		t.Errorf("a resend got index %d, and the receipt has %d", again.Index, first.Index)
+	}
+	c.StartLoad().Finish(a, slow)
 }

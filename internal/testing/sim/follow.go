@@ -124,8 +124,5 @@ func (m *machine) adopt(e ending) {
 		}
 	}
 	m.store(e)
-	if m.core.HasGap() {
-		m.apply()
-	}
 	m.step(func(now consensus.Clock) { must(0, m.core.Adopt(now, verified)) })
 }
