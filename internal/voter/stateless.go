@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"tally/internal/base/wait"
-	"tally/internal/consensus"
 	"tally/verify"
 )
 
@@ -36,8 +35,7 @@ func (v *Voter) refuseJump(size uint64) error {
 	if err != nil || journal.Cluster() != v.cluster() {
 		return err
 	}
-	// With no ids a repeat counts as an entry, so this errs only toward refusing.
-	u, err := consensus.Finish(consensus.Config{Trust: view.Trust, Order: view.Order, IDs: noIDs}, journal.records)
+	u, err := FinishWithoutIDs(journal.records, view.Trust, view.Order)
 	if err != nil {
 		return err
 	}

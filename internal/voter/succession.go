@@ -18,13 +18,12 @@ import (
 
 // Journal is a stopped voter's records.
 type Journal struct {
-	store   *store.Store
 	records []consensus.Record
 }
 
 // ReadJournal changes nothing.
 func ReadJournal(s *store.Store) (Journal, error) {
-	j := Journal{store: s}
+	var j Journal
 	err := s.Replay(func(_ store.Position, raw []byte) error {
 		r, err := consensus.DecodeRecord(raw)
 		j.records = append(j.records, r)
@@ -39,9 +38,17 @@ func (j Journal) Cluster() verify.ClusterID { return consensus.LastStamp(j.recor
 // Lost reports whether the voter knew of a loss of data that no readmission has made good.
 func (j Journal) Lost() bool { return consensus.LastStamp(j.records).AfterLoss != verify.PublicKey{} }
 
-// Finish returns what the records add to the stored log, which trust and order describe.
-func (j Journal) Finish(trust verify.Trust, order []byte) (consensus.Unfinished, error) {
-	return Finish(j.records, trust, order, (&session{store: j.store}).storedIDs)
+// Bridges are those that the sixth release has crossed.
+func (j Journal) Bridges() []consensus.Bridge { return consensus.Bridges(j.records) }
+
+// Finish returns what the records add to a log, which trust, order and ids describe.
+func (j Journal) Finish(trust verify.Trust, order []byte, ids consensus.IDSource) (consensus.Unfinished, error) {
+	return Finish(j.records, trust, order, ids)
+}
+
+// FinishWithoutIDs counts a repeat as an entry, so it proves nothing, and its sizes can only be too high.
+func FinishWithoutIDs(records []consensus.Record, trust verify.Trust, order []byte) (consensus.Unfinished, error) {
+	return consensus.Finish(consensus.Config{Trust: trust, Order: order, IDs: noIDs}, records)
 }
 
 // Finish returns what a voter's records add to any log that has some ids.

@@ -64,7 +64,7 @@ func checkFiles(dir string, present verify.Genesis, r Request) error {
 	for i, s := range r.Survivors {
 		_, unknown := os.Stat(keptGenesis(dir, s.Cluster))
 		switch {
-		case s.Version != survivorVersion:
+		case s.Version != survivorVersion && !s.isWholeInSecondVersion():
 			return fmt.Errorf("the file of %s has version %d, and this build reads version %d; fence the node again with this build", s.Name, s.Version, survivorVersion)
 		case s.Cluster != present.ID() && (!early || unknown != nil):
 			return fmt.Errorf("the file of %s: %w: it is of cluster %v, and the operator's folder of cluster %v", s.Name, verify.ErrCluster, s.Cluster, present.ID())

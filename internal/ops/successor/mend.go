@@ -2,6 +2,7 @@ package successor
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,7 +17,7 @@ import (
 type mending struct {
 	Remains // its Blocks are those that the recovered log has not passed
 	name    string
-	cutAt   uint64               // the size of the survivor's log
+	cutAt   uint64               // the survivor has given the ids before this index
 	ids     map[verify.ID]uint64 // those of the recovered log that bear on its journals, each with its index, or 0 if a survivor's log has it
 	bears   func(verify.ID) bool
 	// whole has its entries by leaf, for the attachments that a thin survivor lacks.
@@ -32,6 +33,9 @@ func (e *recoveredLog) beginMending(survivors []Survivor) error {
 				return fmt.Errorf("the file of %s: %w", s.Name, err)
 			}
 			m := &mending{Remains: r, name: s.Name, cutAt: s.Size(), ids: map[verify.ID]uint64{}, bears: consensus.BearingOn(records)}
+			if r.NoIDs != "" {
+				m.cutAt = 0
+			}
 			m.whole = sync.OnceValue(func() map[verify.Hash]verify.Entry { return wholeEntries(r.Blocks, records) })
 			// An earlier founding has given up what an ancestor certified past its end.
 			m.Blocks = slices.DeleteFunc(slices.Clone(r.Blocks), func(b Remnant) bool { return !replica.Inherits(e.trust.History(), b.Certificate.Tail) })
@@ -234,15 +238,12 @@ func (e *recoveredLog) replayRemains(stretches []*held) []*held {
 			continue
 		}
 		h, u, err := e.replay(m, m.Journal, stretches)
-		if recent := e.source.IDs; m.cutAt < e.source.Size() && (recent == nil || recent.First > m.cutAt) { // A resend could be logged twice.
-			err = fmt.Errorf("the file of %s lacks the ids of its entries; fence it again with --from %d", e.source.Name, m.cutAt)
-		}
-		if err != nil {
-			e.owe(e.frontier.Size()+1, fmt.Errorf("%s has votes in %s, which cannot be replayed: %w", m.name, m.Folder, err))
+		if err = cmp.Or(e.checkIDs(m), err); err != nil {
+			e.owe(e.mayHaveSigned(m, records, stretches), fmt.Errorf("%s has votes in %s, which cannot be replayed: %w", m.name, m.Folder, err))
 			continue
 		}
 		if u.PastGap > 0 {
-			e.owe(u.PastGap, fmt.Errorf("%s has signed up to %d entries, but it had yet to copy some from index %d on; fence a node that has those, and the rest are kept too", m.name, u.PastGap, h.end()))
+			e.owe(u.PastGap, errors.Join(errPastGap(m.name, u.PastGap, h.end()), m.lackOfIDs()))
 		}
 		if m.JournalDamaged && (u.Left > 0 || len(u.Unslotted.Runs) > 0) {
 			signed := h.end() + u.Left
@@ -258,6 +259,35 @@ func (e *recoveredLog) replayRemains(stretches []*held) []*held {
 		e.takeCertified(h, stretches)
 	}
 	return stretches
+}
+
+// checkIDs fails unless a replay has all the ids of the source's log. A resend could otherwise be logged twice.
+func (e *recoveredLog) checkIDs(m *mending) error {
+	if recent := e.source.IDs; m.cutAt >= e.source.Size() || recent != nil && recent.First <= m.cutAt {
+		return nil
+	}
+	return errors.Join(fmt.Errorf("the file of %s lacks the ids of its entries; fence it again with --from %d, where it can read the archive", e.source.Name, m.cutAt), m.lackOfIDs())
+}
+
+func (m *mending) lackOfIDs() error {
+	if m.NoIDs == "" {
+		return nil
+	}
+	return fmt.Errorf("%s cannot replay them by itself, since %s", m.name, m.NoIDs)
+}
+
+// mayHaveSigned is the log's size after the last vote of a journal whose replay has failed. With no ids, a resend counts as an entry.
+// Only a live journal is known to be whole, so any other may have a vote for one more.
+func (e *recoveredLog) mayHaveSigned(m *mending, records []consensus.Record, stretches []*held) uint64 {
+	var u consensus.Unfinished
+	trust, order, err := e.lastCertified(stretches)
+	if err == nil {
+		u, err = voter.FinishWithoutIDs(records, trust, order)
+	}
+	if err != nil || m.NoIDs == "" {
+		return max(u.Reach(), e.frontier.Size()+1)
+	}
+	return u.Reach()
 }
 
 func (m *mending) stuckAt(index uint64) error {

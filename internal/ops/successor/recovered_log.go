@@ -209,10 +209,12 @@ func (e *recoveredLog) noteCertificates(h *held) {
 	}
 	switch {
 	case h.last.Size <= e.proved:
+	case h.pastGap && h.First > e.proved:
+		e.owe(h.end(), errPastGap(h.name, h.end(), e.proved))
 	case h.First > e.proved:
 		e.owe(h.last.Size, h.startsLate(h.last.Size, e.proved))
 	case e.isContinuedBy(h):
-		e.owe(h.last.Size, e.lacking(h, h.last.Size, e.frontier.Size()))
+		e.owe(h.end(), e.lacking(h, h.last.Size, e.frontier.Size()))
 	default:
 		e.owe(h.last.Size, fmt.Errorf("%s has %d entries, of another history", h.name, h.last.Size))
 	}

@@ -1,6 +1,7 @@
 package successor
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,8 @@ import (
 // remainsBytes is how much of the end of one folder a file has, unless more is asked for. It is twice what a start replays.
 const remainsBytes = 256 << 20
 
-// Remains are what a node set aside past the end of its log, because of damage. They prove nothing until the gap before them is filled.
+// Remains are what a node set aside past the end of its log, because of damage, or a journal that it cannot replay by itself.
+// They prove nothing until the gap before them is filled.
 type Remains struct {
 	Folder string    `json:"folder"`
 	Blocks []Remnant `json:"blocks,omitempty"`
@@ -26,6 +28,8 @@ type Remains struct {
 	JournalDamaged bool     `json:"journal_damaged,omitempty"`
 	// IDs are those in the node's log that bear on a replay of the journals.
 	IDs []verify.ID `json:"ids,omitempty"`
+	// NoIDs says why it cannot list those, if it is the node's live journal.
+	NoIDs string `json:"no_ids,omitempty"`
 
 	endsWhole bool // no earlier than the node's log, with all the votes that were open there
 }
@@ -132,25 +136,6 @@ func (n *stopped) idsBearingOn(records []consensus.Record, last store.Ending) (i
 	return ids, err
 }
 
-// keepVotesPastGap treats the journal of a voter that voted ahead of its log as remains, since it too counts only once the gap is filled.
-func (n *stopped) keepVotesPastGap(s *Survivor, last store.Ending) error {
-	r := Remains{Folder: n.Data}
-	err := n.store.Replay(func(_ store.Position, raw []byte) error {
-		r.Journal = append(r.Journal, slices.Clone(raw))
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	records, err := r.records()
-	if err != nil {
-		return err
-	}
-	r.IDs, err = n.idsBearingOn(records, last)
-	s.Remains = append(s.Remains, r)
-	return err
-}
-
 // recentIDs is for how many entries a file has the ids, unless more are asked for. A start replays about so many at most.
 const recentIDs = 1 << 18
 
@@ -161,24 +146,29 @@ type RecentIDs struct {
 }
 
 // lastIDs reads the index, which also has the ids of entries that are damaged or pruned.
-func (n *stopped) lastIDs(from *uint64) *RecentIDs {
+func (n *stopped) lastIDs(ctx context.Context, from *uint64) *RecentIDs {
 	last, _ := n.store.Last()
 	size := n.store.Size()
 	r := &RecentIDs{First: size - min(size, recentIDs)}
 	if from != nil {
 		r.First = min(r.First, *from)
 	}
-	err := n.store.IDsAfter(last.Certificate.Forgotten, func(k store.Known) error {
-		if k.Index >= r.First {
-			r.IDs = append(r.IDs, k.ID[:]...)
+	list := n.storedIDs
+	if n.store.LacksIDs() && r.First < n.store.First() {
+		r.First = n.store.First()
+		if from != nil && *from < r.First {
+			if all, err := n.rememberedIDs(ctx, last.Certificate.Forgotten); err == nil {
+				r.First, list = *from, all
+			}
 		}
-		return nil
+	}
+	err := list(last.Certificate.Forgotten, func(id verify.ID, index uint64) {
+		if index >= r.First {
+			r.IDs = append(r.IDs, id[:]...)
+		}
 	})
 	if err != nil {
 		return nil // If they are needed, found says so.
-	}
-	if n.store.LacksIDs() {
-		r.First = max(r.First, n.store.First())
 	}
 	return r
 }

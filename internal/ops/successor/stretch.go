@@ -72,6 +72,8 @@ type held struct {
 	carried verify.Tail
 	// unslotted says that its last tail stands for any number of slots.
 	unslotted bool
+	// pastGap says that its holder lacks the entries before it.
+	pastGap bool
 }
 
 // checkStretch proves the survivor's stretch as far as it has certificates.

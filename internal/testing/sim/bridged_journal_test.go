@@ -27,9 +27,13 @@ func (m *machine) rewriteWithBridges(most int) (bridges int) {
 			c, ok := x.record.(consensus.Certified)
 			return ok && c.Chain == e.Chain
 		})
-		if t.history(blocks[n].Size).Membership().Epoch != t.members().Epoch || fed && slices.Contains(m.signed, e.Chain) {
+		fills := slices.ContainsFunc(writes[:i], func(x write) bool {
+			b, ok := x.record.(*consensus.Bridge)
+			return ok && b.Certificate.After(blocks[n].Tail)
+		})
+		if fills || t.history(blocks[n].Size).Membership().Epoch != t.members().Epoch {
 			break
-		} else if !fed {
+		} else if !fed || slices.Contains(m.signed, e.Chain) {
 			continue
 		}
 		frontier := t.frontier(e.Size)

@@ -32,14 +32,19 @@ var networks sync.Map // of the tests that run inside Simulate
 // Voters talk as they do through a proxy, with no UDP, and no sweep reads a client's connection.
 func Simulate(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
+	// Files keep their real times. From a day ahead they all look old, however long the test takes.
+	SimulateFrom(t, time.Now().Add(24*time.Hour), test)
+}
+
+// SimulateFrom is Simulate for a test of pinned data, which must run at the time of that data.
+func SimulateFrom(t *testing.T, begin time.Time, test func(t *testing.T)) {
+	t.Helper()
 	t.Parallel()
 	awaitPlace(t)
 	defer time.AfterFunc(longest, func() {
 		debug.SetTraceback("all")
 		panic(t.Name() + " hangs. If a goroutine of its bubble waits for a sync.Mutex or sync.Once whose holder waits for the clock, use a channel or a wait.Mutex there.")
 	}).Stop()
-	// Files keep their real times. From a day ahead they all look old, however long the test takes.
-	begin := time.Now().Add(24 * time.Hour)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(begin))
 		network := memnet.New()
