@@ -51,6 +51,7 @@ type Report struct {
 	Veto       verify.Tail // a witness's, that lies beyond all three disks and so forbids an unattended start; or zero
 	Superseded verify.Tail // a witness's, of a later epoch; or zero
 	Loss       rollback.Loss
+	Unattested bool          // the notaries vouch for all three disks, and no learner has borne them out
 	Quiet      time.Duration // since the last certificate
 	Latency    time.Duration // from batch to certificate, smoothed
 	CutEvery   time.Duration // under load
@@ -90,6 +91,7 @@ func (c *Core) Report() Report {
 		if veto := c.guard.Veto(); veto != nil {
 			r.Veto = veto.Tail
 		}
+		r.Unattested = c.guard.AwaitsLearner()
 	}
 	if later := c.guard.Superseded(); later != nil {
 		r.Superseded = later.Tail

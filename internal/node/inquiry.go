@@ -135,6 +135,9 @@ func (n *node) askAsVoter(ctx context.Context, address string, alive func()) (ve
 	if err != nil {
 		return verify.Certificate{}, nil, err
 	}
+	if report.CopiedMs != nil { // A learner that cannot call this voter is a witness too.
+		n.register.Accept("", report)
+	}
 	return admin.CheckCertificateReport(report, known)
 }
 

@@ -19,6 +19,7 @@ import (
 	"tally/internal/node/config"
 	"tally/internal/recovery/mark"
 	"tally/internal/recovery/witness"
+	"tally/internal/voter"
 	"tally/verify"
 )
 
@@ -114,11 +115,30 @@ func (n *node) hearWitnesses(ctx context.Context) error {
 	for wait.Sleep(ctx, hearEvery) {
 		n.register.HearNotary(n.notarised())
 		n.showRegister()
+		attendance := n.register.Attendance()
+		n.voter.Attend(attendance)
+		if s := n.voter.Status(); !attendance.NoLearners && needsPermit(s) {
+			n.register.NoteOutage(s.Certified.Time)
+		}
+		n.register.SaveAgain()
 		if sealed := n.archived.Load(); sealed != nil && sealed.Certificate.After(n.replica.View().Certificate.Tail) && n.sharesHistory(sealed.History) {
 			n.voter.Hear(sealed.Certificate, sealed.History)
 		}
 	}
 	return nil
+}
+
+// needsPermit reports that a voter with a notary hears both peers, and that fewer than two of the three are proven.
+func needsPermit(s voter.Status) bool {
+	proven := 0
+	for _, seat := range s.Seats {
+		if !seat.Heard {
+			return false
+		} else if seat.Proven {
+			proven++
+		}
+	}
+	return s.Notary.Used && proven < 2
 }
 
 func (n *node) showRegister() {

@@ -3,6 +3,7 @@ package voter
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tally/internal/consensus"
 	"tally/internal/recovery/rollback"
@@ -87,6 +88,15 @@ func (v *Voter) Heed(c verify.Certificate) {
 	}
 }
 
+// Attend takes what learners have shown so far. A new core knows none of it, so the caller repeats itself.
+func (v *Voter) Attend(a rollback.Attendance) {
+	if s := v.session.Load(); s != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.core.Attend(a)
+	}
+}
+
 // Foresee takes a verified membership, which the log may not have reached.
 func (v *Voter) Foresee(m verify.Membership) {
 	if s := v.session.Load(); s != nil {
@@ -154,6 +164,16 @@ func supersededCondition(r consensus.Report) condition {
 		r.Superseded.Epoch, r.Superseded.Size, r.Membership.Epoch), "Let it reach a voter that has that epoch. If none has, the voters have gone back together. " + putBack}
 }
 
+// unattestedCondition is that of any voter, proven or not, whose start waits for a learner.
+func unattestedCondition(r consensus.Report) condition {
+	return condition{"witness_needed", fmt.Sprintf("only the notaries vouch for the voters' disks, and they might have been restored with them, "+
+		"so the log waits for a learner that had followed it to within %v of its end, at %s", rollback.NearEnd, time.UnixMilli(r.Certified.Time).UTC().Format(time.RFC3339)),
+		"Start a learner that was current then, and let it reach all three voters. The log then goes on by itself. " +
+			"If there is none, and " + operatorsWord + ", run `tally resume --never-restored --no-witnesses`."}
+}
+
+const operatorsWord = "you are certain that two of the voters' disks were never restored, and that no copy of them has run"
+
 var openLosses = map[rollback.Loss]string{
 	rollback.LossUncovered:  "its notary has recorded votes of its lost disk that neither other disk holds",
 	rollback.LossUnrecorded: "its notary does not know how far its lost disk had voted",
@@ -183,15 +203,14 @@ func unprovenCondition(r consensus.Report, cause rollback.Cause) condition {
 		}
 		return c
 	}
-	const word = "you are certain that two of the voters' disks were never restored, and that no copy of them has run"
 	for i, seat := range r.Seats {
 		if i != r.Seat && seat.Heard && !seat.Proven {
-			c.action = "Two voters are unproven, so they cannot readmit each other. If " + word + ", run `tally resume --never-restored`."
+			c.action = "Two voters are unproven, so they cannot readmit each other. If " + operatorsWord + ", run `tally resume --never-restored`."
 			return c
 		}
 	}
 	if !r.Seats[r.Seat].Lost {
-		c.action += " If one cannot come back, and " + word + ", run `tally resume --never-restored --without SEAT`."
+		c.action += " If one cannot come back, and " + operatorsWord + ", run `tally resume --never-restored --without SEAT`."
 	}
 	return c
 }

@@ -104,6 +104,9 @@ func leaderName(r consensus.Report) string {
 const lostAfter = 5 * time.Second
 
 func ownConditions(r consensus.Report, cause rollback.Cause) []condition {
+	if r.Unattested {
+		return []condition{unattestedCondition(r)}
+	}
 	switch r.State {
 	case consensus.StateCatchingUp:
 		return []condition{{"voter_catching_up", fmt.Sprintf("this voter is behind, at %d entries", r.Certified.Size), "None. It votes again once it has caught up."}}

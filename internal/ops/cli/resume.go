@@ -35,9 +35,10 @@ since its key was listed, neither has been restored or copied back, and no copy 
 First it asks the learners, the archive and your own folder for their newest certificates, and refuses if the
 disks cannot account for one. If your word is false and no witness can show it, the log forks.
 
-A cluster with notaries goes on by itself once all three voters are back. It needs this command only if a voter stays
-away, or if two notaries are lost. A notary that has been rebooted waits for both other seats, and --without ends that
-wait. With --notary, the command waits until the old notary has been silent for a minute, and one seat must keep its own.
+A cluster with notaries goes on by itself once all three voters are back, and one current learner if it has any.
+It needs this command only if a voter stays away, no such learner is left, or two notaries are lost. A notary that has
+been rebooted waits for both other seats, and --without ends that wait.
+With --notary, the command waits until the old notary has been silent for a minute, and one seat must keep its own.
 
 It does nothing while the log is going on. It waits for a minute, or three with --notary, unless given --timeout.
 The exit code is 4 for a refusal, and 3 if a voter does not answer.`,

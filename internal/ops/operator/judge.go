@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/recovery/rollback"
 	"tally/verify"
 )
 
@@ -141,7 +142,7 @@ func (r *resumption) countLearners(learners []Witness, tip int64) {
 		switch {
 		case w.Err != nil:
 			r.found.Silent = append(r.found.Silent, w.Name)
-		case tip == 0 || w.Certificate != nil && w.Certificate.Time-w.CopiedMS >= tip-nearTip.Milliseconds():
+		case tip == 0 || w.Certificate != nil && rollback.SawTheEnd(w.Certificate.Time-w.CopiedMS, tip):
 			r.found.Agreeing++
 		default:
 			r.found.Stale = append(r.found.Stale, w.Name)

@@ -23,6 +23,7 @@ func startNotarized(t *testing.T, options testcluster.Options) *testcluster.Clus
 	t.Helper()
 	c := testcluster.Start(t, options)
 	c.MustRun("status", "--wait")
+	each(c.Learners, (*testcluster.Node).AwaitWitness)
 	return c
 }
 
@@ -271,6 +272,8 @@ func TestAnUpgradeInstallsNotariesUnderLoad(t *testing.T) {
 	c.MustRun(finish...)
 	mustUse(t, c.Voters[2], c.Notaries[2])
 	c.MustRun(finish...)
+	c.Learners[0].Start()
+	c.Learners[0].AwaitWitness()
 	cutPower(t, votersAndNotaries(c))
 	load.Finish(c.Voters...)
 }

@@ -92,7 +92,7 @@ func TestARefusedResumeAppointsNoNotary(t *testing.T) {
 			install := resume("--timeout", "3s", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)
 			c.AwaitFailure(exitVetoed, install, "learners answered")
 			c.AwaitFailure(exitVetoed, append(install, "--dry-run"), "learners answered")
-			each(c.Notaries[:2], start)
+			each(append(c.Learners, c.Notaries[:2]...), start)
 			mustSave(t, c, "pay Alice")
 		})
 	}

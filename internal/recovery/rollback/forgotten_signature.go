@@ -17,6 +17,7 @@ type Origin struct {
 
 	signedFrom, signedTo position.Position // it has signed no slot outside these; signedTo is past the last
 	trusted              bool              // it has taken a permit, so all that it holds now counts
+	attended             bool              // it has taken one in this outage
 
 	// From exactFrom on, it has signed only these chains. A voter that has gone back may sign the same slots again, for other values.
 	chains    map[verify.Hash]position.Position
@@ -80,7 +81,7 @@ func (g *Guard) Begin(origin *Origin) {
 func (g *Guard) Origin() *Origin { return g.origin }
 
 // TakePermit says that all that the disk holds now counts as its own.
-func (g *Guard) TakePermit() { g.origin.trusted = true }
+func (g *Guard) TakePermit() { g.origin.trusted, g.origin.attended = true, true }
 
 // Accounts reports whether this disk held a certified slot by itself: on its log, among its votes, or as one that it has signed.
 func (g *Guard) Accounts(t verify.Tail) bool {

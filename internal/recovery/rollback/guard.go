@@ -13,6 +13,7 @@
 //	ring.go                  the same, while a voter changes its notary (R16)
 //	left_records.go          the same, if a notary first answered from the wrong folder (R16)
 //	unattended_start.go      notaries that went back with them, if another notary, a learner or the archive knows more (R17)
+//	attendance.go            the same, however late that learner is (R17)
 //	assured_disk.go          the same, if two voters' marks or notaries have outlasted the fault (R17)
 //	lost_disk.go             the same beside a disk that is lost, if its notary knows more (R17)
 //
@@ -48,6 +49,7 @@ type Voter interface {
 	Keys() []verify.PublicKey // all that its disk holds, oldest first
 	Term() verify.Term
 	Next() position.Position // the first slot beyond its log
+	LogTime() int64          // of its last certificate
 	Holdings() *Origin       // its disk as it is now
 
 	Standstill() time.Duration      // since its last certificate
@@ -84,6 +86,7 @@ type Guard struct {
 	counts     counts
 	wait       witnessWait
 	startDelay startDelay
+	attendance Attendance
 	record     record
 	reached    notary.Reach
 	foreseen   verify.Membership

@@ -72,25 +72,47 @@ func (g *Guard) beyond(named func(seat int) bool) *verify.Certificate {
 // all three are accounted for and have answered this one, and witnesses have had their time and show no veto.
 // Two would not do: one may have gone back with its notary, and the other have been away since. Only the third, or its notary, could show that.
 // If two are Assured, neither has gone back, and the third need not be accounted for. If it cannot sync, it has no key here.
+// Otherwise a learner must bear the notaries out.
 func (g *Guard) MayStartUnattended() (keys [seats]verify.PublicKey, may bool) {
+	keys, grounds := g.weighStart()
+	return keys, grounds == twoAssured || grounds == notariesWord && g.attended()
+}
+
+// grounds is what an unattended start would rest on.
+type grounds int
+
+const (
+	noGrounds grounds = iota
+	notariesWord
+	twoAssured
+)
+
+func (g *Guard) weighStart() (keys [seats]verify.PublicKey, _ grounds) {
 	if !g.HasNotary() || !g.over(g.startDelay.until) {
-		return keys, false
+		return keys, noGrounds
 	}
 	keys[g.voter.Seat()] = g.voter.Key()
 	proven, vouched, assured := count(g.proven()), count(g.AccountedFor()), count(g.Assured())
 	for _, seat := range g.peers() {
 		word, fresh := g.voter.Word(seat)
 		if !fresh || !word.HasNotary || word.Echoed != g.marks.run {
-			return keys, false
+			return keys, noGrounds
 		}
 		keys[seat], proven, vouched = word.Key, proven+count(word.Key == g.listed(seat)), vouched+count(word.Vouched)
 		assured += count(g.assures(seat))
 	}
-	if seat, leaves := g.leavesOut(); leaves {
+	seat, leaves := g.leavesOut()
+	switch {
+	case proven >= 2 && !leaves || g.Veto() != nil:
+	case leaves:
 		keys[seat] = verify.PublicKey{}
-		return keys, g.Veto() == nil
+		return keys, twoAssured
+	case assured >= 2 && (g.AccountedFor() || !g.Lost()):
+		return keys, twoAssured
+	case vouched == seats:
+		return keys, notariesWord
 	}
-	return keys, proven < 2 && (vouched == seats || assured >= 2 && !g.Lost()) && g.Veto() == nil
+	return keys, noGrounds
 }
 
 func count(b bool) int {

@@ -60,6 +60,7 @@ func (g *Guard) Hear(seat int) {
 // TakeWord follows each status. It ends the wait for a peer that is trusted with nothing, or whose counts the third voter has checked.
 // That one's word is about its own membership, so it is no use to a voter that lacks a term.
 func (g *Guard) TakeWord() {
+	g.noteOutageOver()
 	for _, seat := range g.peers() {
 		if g.wait.until[seat] == 0 {
 			continue

@@ -48,7 +48,7 @@ func (g *Register) HearNotary(c verify.Certificate) {
 		defer g.keeping.Unlock()
 		if c.After(g.unproved.Tail) {
 			g.unproved = c
-			g.warnIfUnsaved(disk.WriteFile(g.fs, g.path(unprovedFile), encodeUnproved(c)))
+			g.save(unprovedFile, encodeUnproved(c))
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
+	"tally/internal/recovery/rollback"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
 	"tally/verify"
@@ -29,6 +30,8 @@ const (
 	gatherTime = 3 * time.Second
 	// A caller is dropped once the log has moved on and it has been quiet for callerTime.
 	callerTime = time.Minute
+	// saveEvery paces the writes to a disk that refuses them.
+	saveEvery = time.Second
 	// maxCallers is beyond any roster. Only holders of the cluster's certificates get in, and further ones are not noted.
 	maxCallers = 20_000
 )
@@ -49,6 +52,10 @@ type Register struct {
 	newest   verify.Certificate // of kept
 	history  *verify.History    // likewise
 	unproved verify.Certificate
+	seenTo   int64 // as in rollback.Attendance
+	outage   rollback.Outage
+	unsaved  map[string][]byte // by file
+	triedAt  time.Time         // to save those
 }
 
 type caller struct {
@@ -63,10 +70,11 @@ type caller struct {
 
 // Open reads what a voter has kept. Call it when the voter starts to listen.
 func Open(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) (*Register, error) {
-	g := &Register{replica: r, fs: fsys, dir: dir, logger: logger, opened: time.Now(), callers: map[string]*caller{}}
+	g := &Register{replica: r, fs: fsys, dir: dir, logger: logger, opened: time.Now(), callers: map[string]*caller{}, unsaved: map[string][]byte{}}
 	if err := g.readUnproved(); err != nil {
 		return nil, err
 	}
+	g.readOutage()
 	raw, err := disk.ReadFile(fsys, g.path(keptFile))
 	if err != nil && !disk.IsLost(err) {
 		return nil, fmt.Errorf("reading what learners have shown this voter, which may veto its start: %w", err)
@@ -111,7 +119,7 @@ func (g *Register) Starved(name, address string, size uint64) {
 	g.note(name, func(c *caller) { c.address, c.size, c.refused = address, size, false })
 }
 
-// Accept verifies a report, and keeps it if it is the newest. The learner's name is empty for one that an operator passes on.
+// Accept verifies a report, and keeps it if it is the newest. The name is that of a learner which has called with it, or empty.
 func (g *Register) Accept(learner string, report *tallyv1.TestifyResponse) *tallyv1.DeposeResponse {
 	known := g.replica.Trust().History()
 	response := &tallyv1.DeposeResponse{KnownEpoch: uint64(known.Membership().Epoch)}
@@ -120,6 +128,11 @@ func (g *Register) Accept(learner string, report *tallyv1.TestifyResponse) *tall
 		return response
 	}
 	g.keep(certificate, history)
+	if report.CopiedMs != nil && certificate.Cluster == history.Cluster() { // Only a learner says how much it may have copied.
+		g.keeping.Lock()
+		g.seenTo = max(g.seenTo, certificate.Time-max(0, report.GetCopiedMs()))
+		g.keeping.Unlock()
+	}
 	if learner != "" {
 		shown := &tallyv1.TestifyResponse{Certificate: report.GetCertificate(), CopiedMs: report.CopiedMs}
 		g.note(learner, func(c *caller) { c.report, c.shownAt, c.refused = shown, time.Now(), false })
@@ -136,16 +149,35 @@ func (g *Register) keep(c verify.Certificate, history *verify.History) {
 		return
 	}
 	g.kept, g.newest, g.history = admin.CertificateReport(c, history, 0), c, history
-	raw, err := proto.Marshal(g.kept)
-	if err == nil {
-		err = disk.WriteFile(g.fs, g.path(keptFile), raw)
-	}
-	g.warnIfUnsaved(err)
+	raw, _ := proto.Marshal(g.kept) // It holds only bytes and numbers.
+	g.save(keptFile, raw)
 }
 
-func (g *Register) warnIfUnsaved(err error) {
-	if err != nil {
-		g.logger.Warn("a witness's certificate is kept only until this voter restarts", "cause", err)
+// save may come before a wiped voter has made its first key, and so the folder. The caller holds keeping.
+func (g *Register) save(file string, raw []byte) {
+	_, again := g.unsaved[file]
+	err := g.fs.MkdirAll(filepath.Dir(g.path(file)))
+	if err == nil {
+		err = disk.WriteFile(g.fs, g.path(file), raw)
+	}
+	if err == nil {
+		delete(g.unsaved, file)
+		return
+	}
+	g.unsaved[file], g.triedAt = raw, time.Now()
+	if !again {
+		g.logger.Warn("what this voter knows of its witnesses could not be stored yet", "cause", err)
+	}
+}
+
+// SaveAgain now and then repeats the writes that have failed. No newer certificate comes while the log stands.
+func (g *Register) SaveAgain() {
+	g.keeping.Lock()
+	defer g.keeping.Unlock()
+	if time.Since(g.triedAt) >= saveEvery {
+		for file, raw := range g.unsaved {
+			g.save(file, raw)
+		}
 	}
 }
 

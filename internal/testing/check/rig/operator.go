@@ -22,6 +22,7 @@ func (n *node) shake() {
 
 // attend plays the operator, who resumes the cluster only when the schedule itself has left two voters unproven.
 // After any other fault, and with notaries after any that leaves all three and their notaries running with their data, the voters must recover alone.
+// Or else the faults have left no learner that was current, which R17 waits for.
 // It also ends a rebooted notary's wait for a seat that the schedule keeps away, or has left with neither a mark nor a record.
 // The word is true, since faults keep two disks current,
 // and a disaster holds the word back.
@@ -41,6 +42,8 @@ func (r *Rig) lookIn(ctx context.Context) {
 	case absent != nil && (waiting > 0 || r.notaryAwaits(ctx, "seat "+absent.seat())):
 		r.resume(ctx, "--without", absent.seat())
 	case r.bereft.Load() != nil && r.notaryAwaits(ctx, "neither a notary nor a mark"):
+		r.resume(ctx)
+	case waiting > 0 && r.missesWitness(ctx):
 		r.resume(ctx)
 	case waiting < 2 || r.unattended.Load() && !r.amidLoss(ctx):
 	default:
@@ -100,6 +103,7 @@ func (r *Rig) resume(ctx context.Context, flags ...string) {
 	began, sightings := time.Now(), r.sightings()
 	err := r.operate(ctx, slices.Concat([]string{"resume", "--never-restored", "--timeout", "10s"}, flags)...)
 	r.record.Tell("resume %v: %v", flags, err)
+	r.resumedAt.Store(time.Now().UnixMilli())
 	switch {
 	case err == nil:
 		r.record.Step("resume")

@@ -76,6 +76,7 @@ type Rig struct {
 	rolling    atomic.Bool          // the operator has unpacked the new release
 	rolled     atomic.Bool          // every node runs it
 	upgraded   atomic.Bool          // the switch to this build's rules is made
+	resumedAt  atomic.Int64         // when the last resume ended, in Unix milliseconds
 	unattended atomic.Bool          // every voter has a notary, so no power cut needs the operator
 	files      atomic.Int64         // that the clerk has sent
 	harms      uint64               // calls of Harm so far

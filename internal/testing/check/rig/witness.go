@@ -112,3 +112,22 @@ func (r *Rig) judgeUnheard(refusal error, began time.Time) {
 		}
 	}
 }
+
+// missesWitness reports that a voter waits for a learner (R17), and that the faults have left none. While a roll call finds one, the voters must go on alone.
+// The exception is a log that stopped again just after a resume, since only the operator's folder knows where it had stopped before.
+func (r *Rig) missesWitness(ctx context.Context) bool {
+	waits := slices.ContainsFunc(r.ofRole(false), func(n *node) bool {
+		status, err := r.status(ctx, n)
+		return err == nil && strings.Contains(fmt.Sprint(status.Alarms), "witness_needed")
+	})
+	if !waits {
+		return false
+	}
+	if end, known := r.logEnd(ctx); known && end.Sub(time.UnixMilli(r.resumedAt.Load())) < 2*nearEnd {
+		return true
+	}
+	sightings := r.sightings()
+	err := r.operate(ctx, "resume", "--dry-run", "--old-host-off", "--timeout", "5s")
+	r.record.Tell("a voter waits for a learner, and a roll call says: %v", err)
+	return says(err, "learners answered from near the end") && r.lacksWitnesses(ctx, err, sightings)
+}
