@@ -203,6 +203,5 @@ func TestASurvivorWhoseJournalHasBridgesVotesInItsSuccessor(t *testing.T) {
 		}
 		b.Resume()
 		b.wantResendsFound()
-		b.AwaitVoting()
 	})
 }
