@@ -191,8 +191,8 @@ func (a *app) rejectCommand() *cobra.Command {
 		Use: "reject ENTRY", Short: "End the wait of a command, as its approver or its sender", Example: `  tally reject 57 --memo "wrong account"`,
 	}, cobra.ExactArgs(1), func(p *arguments) ledger.Command {
 		index := p.number(0, "ENTRY")
-		p.prepare = func() error {
-			return a.withReader("", func(r *client.Reader) error { return checkWaitingIndex(r.Trust().History(), index, readIn) })
+		p.prepare = func() (string, error) {
+			return "", a.withReader("", func(r *client.Reader) error { return checkWaitingIndex(r.Trust().History(), index, readIn) })
 		}
 		return ledger.Reject{Entry: index}
 	})

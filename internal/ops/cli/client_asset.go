@@ -108,20 +108,22 @@ func (a *app) defineAsset(ctx context.Context, was ledger.Asset, decimals uint8,
 }
 
 // prepareAsset comes before an open. A new asset gets its decimal places with its first issuing account, before it has any money.
-func (a *app) prepareAsset(ctx context.Context, open ledger.Open, decimals *uint8) error {
+func (a *app) prepareAsset(ctx context.Context, open ledger.Open, decimals *uint8) (done string, _ error) {
 	if decimals == nil && (!open.Issuing || open.Asset == "") {
-		return nil
+		return "", nil
 	}
 	asset, err := a.findAsset(ctx, assetNamed(open.Asset))
 	switch {
 	case decimals == nil && errors.Is(err, errNoDecimalsYet):
-		return nil
+		return "", nil
 	case err == nil && decimals != nil:
-		_, err = a.defineAsset(ctx, asset, *decimals, false)
+		if _, err = a.defineAsset(ctx, asset, *decimals, false); err == nil && !asset.Defined {
+			done = fmt.Sprintf("before that, %s was given %d decimal places, for good", nameOfAsset(asset), *decimals)
+		}
 	case err == nil && !asset.Defined && !asset.Used:
 		err = usageError("%s is a new asset, so give its decimal places, which never change: --decimals 2 if the ledger is to count hundredths of it, or --decimals 0 for whole units", asset.Code)
 	}
-	return err
+	return done, err
 }
 
 func (a *app) findAsset(ctx context.Context, find assetFinder) (asset ledger.Asset, err error) {

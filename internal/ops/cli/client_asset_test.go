@@ -144,3 +144,15 @@ func TestAPaymentWaitsForVotersThatAreRestartingThoughItReadsItsAssetFirst(t *te
 	}
 	s.hasBalance("2", "5")
 }
+
+func TestAnOpenThatStopsOnItsArgumentsFixesNoDecimalPlaces(t *testing.T) {
+	s := startSession(t, testcluster.Options{})
+	open := []string{"open", "7", "--issuing", "--asset", "USD", "--decimals", "3"}
+	for _, slip := range [][]string{{"--id", "INV-17"}, {"--receipt", s.write("other.json", "other")}, {"--attach", "missing.pdf"}, {"--amount", "1.5", "--from", "1"}} {
+		if out := s.Run(append(open, slip...)...); out.Code != 1 && out.Code != 2 {
+			t.Errorf("with %s: %+v", slip, out)
+		}
+		s.want(0, "not set", "asset", "USD")
+	}
+	s.want(4, "USD was given 2 decimal places", "open", "1", "--issuing", "--asset", "USD", "--decimals", "2")
+}

@@ -17,8 +17,8 @@ type arguments struct {
 	args   []string
 	readIn verify.ClusterID // of a hold's index
 	typed  typedAmount
-	// prepare, unless it is nil, runs once the command is known to be well formed.
-	prepare func() error
+	// prepare is as in [writeFlags].
+	prepare func() (done string, _ error)
 	err     error
 }
 
@@ -56,11 +56,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 		if err := ledger.Check(c); err != nil {
 			return withExit(exitUsage, err)
 		}
-		if p.prepare != nil {
-			if err := p.prepare(); err != nil {
-				return err
-			}
-		}
+		f.prepare = p.prepare
 		minorUnits, _ := command.Flags().GetBool(minorUnitsFlag)
 		if minorUnits && p.typed.places > 0 {
 			return usageError("with --minor-units, %s is a whole number, not %q", p.typed.what, p.typed.text)
@@ -107,7 +103,7 @@ Only the cluster's issuer may use --issuing, --decimals, --owner and --count.`,
 				p.err = usageError("--decimals goes with an asset's --issuing account; for an asset that has accounts, use tally asset")
 			}
 		}
-		p.prepare = func() error { return a.prepareAsset(command.Context(), open, places) }
+		p.prepare = func() (string, error) { return a.prepareAsset(command.Context(), open, places) }
 		return open
 	})
 	flags := command.Flags()

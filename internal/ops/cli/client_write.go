@@ -22,6 +22,8 @@ type writeFlags struct {
 	id, memo, attach, receipt string
 	// check, unless it is nil, may still stop the command by what it reads.
 	check func(context.Context, *client.Reader) error
+	// prepare, unless it is nil, comes after every check, since it may log something. done then says what, for a failure to repeat.
+	prepare func() (done string, _ error)
 }
 
 func (f *writeFlags) add(command *cobra.Command) *cobra.Command {
@@ -143,7 +145,7 @@ func (v entryView) howToRetry() error {
 // exitUnreported means that the command is saved and was not refused, but its output or receipt could not be written.
 const exitUnreported = 8
 
-func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f writeFlags) error {
+func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f writeFlags) (err error) {
 	earlier, repeats := receiptOfReference(cl.Trust().History().Genesis(), c.Entry(cl.Name()), f.receipt)
 	if err := checkReceiptPath(f.receipt, func(e client.SavedEntry) bool { return repeats || e.ID == c.ID }); err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
@@ -153,15 +155,28 @@ func (a *app) save(ctx context.Context, cl *client.Client, c client.Command, f w
 	if f.id == "" {
 		a.announce(c.ID.String())
 	}
-	ctx, cancel := a.deadline(ctx)
+	sending, cancel := a.deadline(ctx)
 	defer cancel()
 	if f.check != nil {
-		if err := f.check(ctx, cl.Reader); err != nil {
+		if err := f.check(sending, cl.Reader); err != nil {
 			return err
 		}
 	}
+	if f.prepare != nil {
+		done, failure := f.prepare()
+		if failure != nil {
+			return failure
+		}
+		defer func() {
+			if err != nil && done != "" {
+				err = errors.Join(err, errors.New(done))
+			}
+		}()
+		sending, cancel = a.deadline(ctx)
+		defer cancel()
+	}
 	c.Confirm = true
-	receipt, err := cl.Submit(ctx, c)
+	receipt, err := cl.Submit(sending, c)
 	switch {
 	case errors.Is(err, client.ErrUnknown):
 		return fmt.Errorf("%w\nRun the same command with --id %v, which is always safe, or: tally lookup %v", err, c.ID, c.ID)
