@@ -121,6 +121,7 @@ func TestNoCommandThatPaysCallsABranch(t *testing.T) {
 		{"transfer", "10", "2000", "1", "--receipt", dir + "/receipt.json"},
 		{"hold", "10", "2000", "2", "--for", "1h", "--reference", "order"},
 		{"post", "order", "2"},
+		{"statement", "10", "--output", dir + "/statement.csv"},
 		{"return", "10", "back", "1", "--submitter", "bob"},
 		{"legs", dir + "/legs.csv", "--total", "4", "--decimals", "0"},
 		{"bulk", dir + "/bills.csv", "--total", "3", "--decimals", "0", "--batch", "bills"},
@@ -129,6 +130,7 @@ func TestNoCommandThatPaysCallsABranch(t *testing.T) {
 			t.Errorf("%s calls the branch", command[0])
 		}
 	}
+	b.MustFail(2, append([]string{"statement", "10", "--camt", "--branch", listener.Addr().String()}, alice...), "never take a branch's word")
 	b.Await(func() error { // On a busy host a voter may answer first.
 		if b.MustRun(append([]string{"balance", "10"}, alice...)...); calls.Load() == 0 {
 			return errors.New("balance does not call the branch either")

@@ -56,6 +56,9 @@ With --camt or an --output that ends in .xml, it is ISO 20022's camt.053.`,
 			if asCamt && (extension == ".csv" || extension == ".json" || a.json && output == "") || !asCamt && ibanTable != "" {
 				return usageError("--camt and --ibans are for camt.053, which is XML; give an --output that ends in .xml")
 			}
+			if f.onlyShown = !asCamt && output == ""; !f.onlyShown && f.branch != "" {
+				return usageError("camt.053, and a statement that goes to a file, never take a branch's word; leave --branch out")
+			}
 			ibans, err := loadIBANs(ibanTable)
 			if err != nil {
 				return err
