@@ -149,7 +149,7 @@ func (w *churn) finish() {
 func TestANodeInTouchAnswersEveryReadAndNeverGoesBack(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"bob", "eve"}, Learners: 1, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", place, "--genesis", filepath.Join(c.Dir, config.GenesisFile))
 	w, learner := startChurn(t, c), c.Learners[0]
 	w.passStateHashes(learner)

@@ -17,7 +17,7 @@ import (
 
 func TestALearnerThatIsCutOffAnswersFromItsLastProvedState(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"bob"}, Learners: 1})
 	learner := c.Learners[0]
 	admin := c.Client("admin", learner)
 	for _, command := range []ledger.Command{ledger.Open{Account: 1, Issuing: true}, ledger.Open{Account: 2}, ledger.Mandate{Account: 1, Name: "bob", Limit: 9}} {

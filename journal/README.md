@@ -180,6 +180,8 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-file-and-its-correction](a-file-and-its-correction.md) | Tying a file to the batches that it may correct, and to payments with no reference | |
 | [a-retry-names-its-refusal](a-retry-names-its-refusal.md) | Ending the earlier tries of a refused reference, with no clock | |
 | [assets-and-owners](assets-and-owners.md) | An asset's decimal places, and how the ledger knows an owner | |
+| [running-time](running-time.md) | Why no leap of the log's time is charged to a hold | |
+| [wrong-payments-that-remain](wrong-payments-that-remain.md) | The wrong payments that the ledger cannot stop, and the fixes that were considered | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
 | [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory, and [the patch that measured it](references-that-last.measure.patch) | |
 | [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |

@@ -108,7 +108,7 @@ func (b *book) setApprover(submitter string, c Approver) Code {
 		return Denied
 	case a.status == statusClosed:
 		return Closed
-	case c.Name != "" && b.step.Unknown != nil && b.step.Unknown(c.Name):
+	case b.isNobody(c.Name):
 		return UnknownOwner
 	}
 	old := b.ruleOf(&a)

@@ -88,7 +88,7 @@ func (b *book) showHold(h hold, id HoldID) {
 	r.setI64(keyedAmountAt, h.amount)
 	r.setU64(keyedFromAt, row(b.accounts.Read(h.from)).u64(keyAt))
 	r.setU64(keyedToAt, row(b.accounts.Read(h.to)).u64(keyAt))
-	r.setI64(keyedExpiresAt, h.deadline.time)
+	r.setI64(keyedExpiresAt, b.dateOf(h.deadline))
 	b.keyedHolds[h.deadline.of] = at
 }
 

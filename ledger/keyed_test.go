@@ -102,7 +102,7 @@ func TestRowsProveEveryHoldAndMandateAndTheAbsenceOfAllOthers(t *testing.T) {
 				other = b.restored()
 			}
 		}
-		b.pass(time.Hour)
+		b.run(time.Hour)
 		if slices.ContainsFunc(b.provable()[ledger.KeyedTable], func(row []byte) bool { return !machine.IsFree(row) && row[0] != ledger.MandateKey(0, "")[0] }) {
 			t.Errorf("seed %d: every hold has ended, and one has left a row", seed)
 		}

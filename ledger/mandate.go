@@ -26,6 +26,8 @@ func (b *book) setMandate(submitter string, m Mandate) Code {
 		return Closed
 	case !a.holds(m.Asset):
 		return WrongAsset
+	case m.Limit > 0 && b.version >= 7 && b.isNobody(m.Name):
+		return UnknownOwner
 	case m.Limit > 0 && !given && b.atBound(submitter, boundMandates):
 		return Full
 	case b.checkDebitConsent(&a, noSlot, m.Limit) != OK:

@@ -7,13 +7,18 @@ import (
 	"tally/machine"
 )
 
+// isNobody says that no owner has a name, so that whatever it is given would go to whoever is invited under it.
+func (b *book) isNobody(name string) bool {
+	return name != "" && b.step.Unknown != nil && b.step.Unknown(name)
+}
+
 func (b *book) open(submitter string, o Open) (result Result) {
 	t, count := terms{owner: cmp.Or(o.Owner, submitter), asset: o.Asset, issuing: o.Issuing}, uint64(o.Count)
 	last, privileged := o.Account+count-1, submitter == b.issuer
 	switch {
 	case !privileged && (o.Issuing || count > 1 || t.owner != submitter):
 		return Result{Code: Denied}
-	case b.version >= 6 && t.owner != submitter && !o.ToBeInvited && b.step.Unknown != nil && b.step.Unknown(t.owner):
+	case b.version >= 6 && t.owner != submitter && !o.ToBeInvited && b.isNobody(t.owner):
 		return Result{Code: UnknownOwner}
 	case b.anyOpen(o.Account, last):
 		return Result{Code: Exists}

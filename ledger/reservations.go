@@ -28,6 +28,8 @@ func (b *book) reserve(submitter string, c Reserve) Code {
 	switch {
 	case submitter != b.issuer:
 		return Denied
+	case !c.Release && b.version >= 7 && b.isNobody(c.Owner):
+		return UnknownOwner
 	case old != nil && (old.u64(reservationFirstAt) != c.First || old.u64(reservationLastAt) != c.Last):
 		return Exists
 	case old == nil && !c.Release && b.atBound(submitter, boundRanges):

@@ -114,7 +114,7 @@ func TestVersion6EndsNoHoldByItsIndexAndThoseWithNoOtherNameAreListed(t *testing
 			b.want(ledger.NoHold, "ann", ledger.Void{Hold: ledger.HoldID{Index: index}})
 		}
 		b.want(ledger.OK, "ann", ledger.Post{Hold: ledger.HoldID{Reference: "H"}, Amount: 1})
-		b.pass(time.Hour)
+		b.run(time.Hour)
 		b.has(10, 1099, 0)
 		for _, query := range [][]byte{ledger.NamelessHoldsQuery(0), ledger.LostTextsQuery("")} {
 			if _, err := b.Query(machine.Caller{Name: "ann"}, query); !errors.Is(err, machine.ErrDenied) {

@@ -53,7 +53,7 @@ func (b *book) beginWait(submitter, text string, key Digest, contents uint64, re
 	copy(r, key[:])
 	r.setU64(waitContentsAt, contents)
 	r.setU64(waitEntryAt, b.step.Index)
-	r.setI64(waitExpiresAt, b.step.Time+wanted.timeout)
+	r.setI64(waitExpiresAt, b.endAfter(wanted.timeout))
 	r.setSlot(waitSenderAt, b.name(submitter).at)
 	r.setSlot(waitRuleAt, wanted.at)
 	b.indexWait(at, r)
@@ -100,7 +100,7 @@ func (b *book) endWait(key Digest) {
 
 // liveWait gives nil for one whose time has come, though it may still wait for its Tick.
 func (b *book) liveWait(entry uint64) *wait {
-	if w, waits := b.waitsByEntry.Get(entry); waits && b.step.Time < w.deadline.time {
+	if w, waits := b.waitsByEntry.Get(entry); waits && b.runningTime() < w.deadline.time {
 		return w
 	}
 	return nil
@@ -142,7 +142,7 @@ func (b *book) reject(submitter string, r Reject) Code {
 func (b *book) expireWaits() {
 	for range maxExpiries {
 		next, any := b.waitEnds.Min()
-		if !any || next.time > b.step.Time {
+		if !any || next.time > b.runningTime() {
 			return
 		}
 		w, _ := b.waitsByEntry.Get(next.of)
@@ -155,7 +155,8 @@ type Wait struct {
 	Entry uint64
 	// Approver is empty if the rule has been ended since.
 	Approver string
-	Expires  time.Time
+	// Expires moves on by each leap of the log's time, such as an outage.
+	Expires time.Time
 }
 
 // Waits answers a WaitsQuery. Unless Next is zero, there may be more from that entry on.
@@ -195,7 +196,7 @@ func (b *book) answerWaits(caller machine.Caller, from uint64) []byte {
 		if isAmong(caller, w.sender.text, w.rule.approver) {
 			out.U64(entry)
 			out.Text(w.rule.approver)
-			out.I64(w.deadline.time)
+			out.I64(b.dateOf(w.deadline))
 			listed++
 		}
 		return true

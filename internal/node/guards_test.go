@@ -33,7 +33,7 @@ func postAs(t *testing.T, c *testcluster.Cluster, user string, n *testcluster.No
 
 func TestAnAbsenceShowsAClientNoKeyOfAnothersMandateOrHold(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "carol"}})
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice", "carol", "clinic"}})
 	c.MustRun("--connection", c.UserDir("alice"), "open", "100")
 	c.MustRun("--connection", c.UserDir("carol"), "open", "300")
 	c.MustRun("--connection", c.UserDir("alice"), "mandate", "100", "clinic", "5000")

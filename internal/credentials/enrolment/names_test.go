@@ -20,7 +20,7 @@ func TestANameWithAPlusActsForItsOwnerAndTakesTheRootKey(t *testing.T) {
 	c.MustRun("credentials", "revoke", "alice+payroll")
 	c.awaitEndOf(payroll, c.Voters...)
 	for _, user := range []string{alice, treasury} {
-		c.MustRun("--connection", user, "mandate", "100", "clinic", "5")
+		c.MustRun("--connection", user, "mandate", "100", "admin", "5")
 		c.MustRun("--connection", user, "balance", "100")
 	}
 
@@ -59,7 +59,7 @@ func TestACertificateAlsoNamesABalancerThroughItsRenewals(t *testing.T) {
 func TestANewClusterTakesAnOwnerAfterItsNameWithAPlus(t *testing.T) {
 	c := startWith(t, testcluster.Options{Clients: []string{"al+tills", "al"}})
 	c.MustRun("--connection", c.UserDir("al+tills"), "open", "100")
-	c.MustRun("--connection", c.UserDir("al"), "mandate", "100", "clinic", "5")
+	c.MustRun("--connection", c.UserDir("al"), "mandate", "100", "admin", "5")
 }
 
 func TestATokenForAnUnusedNameEndsWhenANameWithAPlusActsForIt(t *testing.T) {

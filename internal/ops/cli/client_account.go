@@ -205,7 +205,7 @@ func (a *app) findHoldCommand() *cobra.Command {
 			}
 			expires := time.UnixMilli(h.Expires).UTC()
 			return a.print(map[string]any{"hold": h.Entry, "from": h.From, "to": h.To, "amount": h.Amount, "expires": expires, "verified": verified}, func(w io.Writer) {
-				fmt.Fprintf(w, "Hold %d reserves %d from %d for %d until %s\n", h.Entry, h.Amount, h.From, h.To, expires.Format(timeLayout))
+				fmt.Fprintf(w, "Hold %d reserves %d from %d for %d until %s, and longer by any outage\n", h.Entry, h.Amount, h.From, h.To, expires.Format(timeLayout))
 				writeVerified(w, verified)
 			})
 		})

@@ -38,6 +38,13 @@ func TestHoldsAndPaymentsAreNamedByTheirReferences(t *testing.T) {
 	s.wantBalance(2, 10)
 }
 
+func TestAMandateForAMistypedNameIsRefused(t *testing.T) {
+	s := startSession(t, testcluster.Options{Clients: []string{"house"}})
+	s.MustFail(4, []string{"mandate", "1", "hosue", "5"}, "unknown_owner", "invite it first")
+	s.MustFail(4, []string{"reserve", "10", "19", "--owner", "hosue"}, "unknown_owner", "invite it first")
+	s.MustRun("mandate", "1", "house", "5")
+}
+
 func TestAProgramOpensAHighNumberWithAMemoAsLongAsAClaims(t *testing.T) {
 	s := startSession(t, testcluster.Options{})
 	s.MustRun("open", "2")

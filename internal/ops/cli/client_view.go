@@ -124,6 +124,9 @@ func (v entryView) refusal() error {
 	if v.Leg != 0 {
 		detail = fmt.Sprintf("; see leg %d", v.Leg)
 	}
+	if v.code == ledger.UnknownOwner {
+		detail = "; check how the name is spelt, and if it is right, invite it first"
+	}
 	if v.FirstEntry != 0 {
 		detail = fmt.Sprintf("; see entry %d", v.FirstEntry)
 	}
@@ -135,8 +138,8 @@ func (v entryView) mayLackOwner() bool {
 	command, _ := ledger.ParseCommand(v.Command)
 	open, plain := command.(ledger.Open)
 	inner, _ := ledger.Unwrap(command)
-	_, namesApprover := inner.(ledger.Approver)
-	return v.code == ledger.UnknownOwner && !namesApprover || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
+	_, opens := inner.(ledger.Open)
+	return v.code == ledger.UnknownOwner && opens || plain && v.code == ledger.Invalid && open.Owner != "" && open.Asset == ""
 }
 
 func (v entryView) ownerTrouble() string {

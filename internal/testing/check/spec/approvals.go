@@ -129,7 +129,7 @@ func (l *Ledger) waitUnder(name, text string) *wait {
 }
 
 func (l *Ledger) liveWait(entry uint64) *wait {
-	return l.findWait(func(w *wait) bool { return w.entry == entry && l.time < w.expires })
+	return l.findWait(func(w *wait) bool { return w.entry == entry && l.running() < w.expires })
 }
 
 func (l *Ledger) findWait(fits func(*wait) bool) *wait {
@@ -149,7 +149,7 @@ func (l *Ledger) beginWait(c Command) Code {
 		return full
 	}
 	l.meet(l.submitter)
-	l.waits = append(l.waits, &wait{l.index, l.submitter, c.Under.Text, c.essence(), l.time + first.timeout, first, nil})
+	l.waits = append(l.waits, &wait{l.index, l.submitter, c.Under.Text, c.essence(), l.endIn(first.timeout), first, nil})
 	l.entry, l.waited[l.index] = l.index, first
 	return Waiting
 }
@@ -195,7 +195,7 @@ func (l *Ledger) reject(c Command) Code {
 }
 
 func (l *Ledger) expireWaits() {
-	due := slices.DeleteFunc(slices.Clone(l.waits), func(w *wait) bool { return w.expires > l.time })
+	due := slices.DeleteFunc(slices.Clone(l.waits), func(w *wait) bool { return w.expires > l.running() })
 	slices.SortStableFunc(due, func(a, b *wait) int { return cmp.Compare(a.expires, b.expires) })
 	for _, w := range due[:min(len(due), 1024)] {
 		l.refuseWait(w)

@@ -86,9 +86,10 @@ type Hold struct {
 	Leg
 	Index   uint64
 	Placer  string
-	Expires int64
-	Named   bool // it answers only to its reference
+	Expires int64 // as its row shows, whatever leaps have followed
+	Named   bool  // it answers only to its reference
 
+	ends     int64 // by the running time
 	approved bool
 	outlasts *Booking // its reference, once that is known only through the hold
 }
@@ -120,6 +121,8 @@ type Ledger struct {
 	approvals
 	payers     map[string]*payer
 	notesBegan uint64
+	looked     int64 // the time from which the next step is measured
+	leapt      int64 // the sum of the steps that were too long to count
 	chains     map[string]past[link]
 
 	// Of the entry that is being applied:
@@ -205,7 +208,11 @@ func (l *Ledger) Apply(e record.Entry) (o Outcome) {
 				n.lost = n.lost.with(l.index, n.unspent)
 			}
 		}
+		if before < 7 && l.version >= 7 {
+			l.looked = l.time
+		}
 		if timed {
+			l.look()
 			l.expire()
 			l.expireWaits()
 			l.forgetExcess()
@@ -277,4 +284,22 @@ func (l *Ledger) touch(number uint64, edit func(*record.Account)) {
 
 func (l *Ledger) move(number uint64, change, held int64) {
 	l.touch(number, func(a *record.Account) { a.Balance, a.Held = a.Balance+change, a.Held+held })
+}
+
+func (l *Ledger) running() int64 { return l.time - l.leapt }
+
+func (l *Ledger) look() {
+	if step := l.time - l.looked; l.version >= 7 && len(l.standing)+len(l.waits) > 0 && step >= 2000 {
+		if l.looked = l.time; step > 5000 {
+			l.leapt += step
+		}
+	}
+}
+
+// endIn gives the running time at which a new hold or wait ends.
+func (l *Ledger) endIn(timeout int64) int64 {
+	if len(l.standing)+len(l.waits) == 0 {
+		l.looked = l.time
+	}
+	return l.running() + timeout
 }

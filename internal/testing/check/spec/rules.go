@@ -86,8 +86,11 @@ func (l *Ledger) define(c Command) Code {
 }
 
 func (l *Ledger) debit(number uint64, amount int64) Code {
-	a := l.now(number)
-	return cmp.Or(when(a.Owner != l.submitter && *l.Mandate(number, l.submitter, latest) < amount, overLimit), funds(a, amount))
+	return cmp.Or(l.mandated(number, amount), funds(l.now(number), amount))
+}
+
+func (l *Ledger) mandated(number uint64, amount int64) Code {
+	return when(l.now(number).Owner != l.submitter && *l.Mandate(number, l.submitter, latest) < amount, overLimit)
 }
 
 func funds(a *record.Account, amount int64) Code {
@@ -197,25 +200,41 @@ func (l *Ledger) legs(legs []Leg) Code {
 			}
 		}
 	}
+	taken := l.takenBy(legs)
 	checked := slices.Clone(named)
 	if l.version >= 3 {
-		pays := func(number uint64) bool { return debits[number] > credits[number] }
+		pays := func(number uint64) bool { return taken[number] > 0 }
 		payers := slices.DeleteFunc(slices.Clone(named), func(number uint64) bool { return !pays(number) })
-		checked = append(payers, slices.DeleteFunc(checked, pays)...)
+		checked = append(payers, slices.DeleteFunc(checked, func(number uint64) bool { return credits[number] <= debits[number] })...)
 	}
-	for _, number := range checked {
+	for i, number := range checked {
 		l.leg = firstLeg[number]
-		net, check := credits[number]-debits[number], l.credit
-		if net < 0 {
-			net, check = -net, l.debit
+		net, code := credits[number]-debits[number], OK
+		if taken[number] > 0 && slices.Index(checked, number) == i {
+			code = l.mandated(number, taken[number])
+			if net < 0 {
+				code = cmp.Or(code, funds(l.now(number), -net))
+			}
+		} else {
+			code = l.credit(number, net)
 		}
-		if code := check(number, net); code != OK {
+		if code != OK {
 			return code
 		}
 	}
 	l.leg = 0
+	issued := map[string]int64{}
 	for _, number := range named {
-		if owed := debits[number] - credits[number]; owed > 0 && l.consentToDebit(number, owed) != OK {
+		owed := taken[number]
+		if a := l.now(number); l.version >= 7 && a.Issuing && owed > 0 && !l.underApprovedMandate(number) {
+			if total := sum(issued[a.Asset], owed); total.IsInt64() {
+				owed = total.Int64()
+			} else {
+				owed = math.MaxInt64
+			}
+			issued[a.Asset] = owed
+		}
+		if owed > 0 && l.consentToDebit(number, owed) != OK {
 			l.leg = cmp.Or(l.leg, firstLeg[number])
 		}
 	}
@@ -223,13 +242,32 @@ func (l *Ledger) legs(legs []Leg) Code {
 		return needsApproval
 	}
 	for _, number := range named {
-		net := credits[number] - debits[number]
-		if net < 0 {
-			l.spend(number, -net)
+		if taken[number] > 0 {
+			l.spend(number, taken[number])
 		}
-		l.move(number, net, 0)
+		l.move(number, credits[number]-debits[number], 0)
 	}
 	return OK
+}
+
+// takenBy gives each account's net debits. From version 7 on, an ordinary account has one to issuing accounts and one to the others.
+func (l *Ledger) takenBy(legs []Leg) map[uint64]int64 {
+	type side struct {
+		account     uint64
+		withIssuing bool
+	}
+	sideOf := func(own, other uint64) side {
+		return side{own, l.version >= 7 && !l.now(own).Issuing && l.now(other).Issuing}
+	}
+	debits, taken := map[side]int64{}, map[uint64]int64{}
+	for _, leg := range legs {
+		debits[sideOf(leg.From, leg.To)] += leg.Amount
+		debits[sideOf(leg.To, leg.From)] -= leg.Amount
+	}
+	for s, net := range debits {
+		taken[s.account] += max(net, 0)
+	}
+	return taken
 }
 
 func (l *Ledger) hold(c Command) Code {
@@ -246,7 +284,7 @@ func (l *Ledger) hold(c Command) Code {
 		l.consentToDebit(c.From, c.Amount)); code != OK {
 		return code
 	}
-	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number, Named: l.version >= 4}
+	h := &Hold{Leg: c.Leg, Index: l.index, Placer: l.submitter, Expires: l.time + c.Number, ends: l.endIn(c.Number), Named: l.version >= 4}
 	h.approved = l.isApproving(l.now(c.From)) || l.underApprovedMandate(c.From)
 	l.holds[l.index], l.standing = l.holds[l.index].with(l.index, h), append(l.standing, h)
 	l.meet(l.submitter)
@@ -259,7 +297,7 @@ func (l *Ledger) hold(c Command) Code {
 // settle posts a hold, or voids it, which pays nothing.
 func (l *Ledger) settle(c Command) Code {
 	h := l.FindHold(c.Account, cmp.Or(c.Name, l.submitter), c.Earlier.Text, latest)
-	if h == nil || l.time >= h.Expires || l.version >= 6 && c.Earlier.Text == "" {
+	if h == nil || l.running() >= h.ends || l.version >= 6 && c.Earlier.Text == "" {
 		return noHold
 	}
 	code := when(l.submitter != h.Placer && l.submitter != l.now(h.To).Owner && l.submitter != l.issuer, denied)
@@ -290,8 +328,8 @@ func (l *Ledger) end(h *Hold) {
 }
 
 func (l *Ledger) expire() {
-	due := slices.DeleteFunc(slices.Clone(l.standing), func(h *Hold) bool { return h.Expires > l.time })
-	slices.SortStableFunc(due, func(a, b *Hold) int { return cmp.Compare(a.Expires, b.Expires) })
+	due := slices.DeleteFunc(slices.Clone(l.standing), func(h *Hold) bool { return h.ends > l.running() })
+	slices.SortStableFunc(due, func(a, b *Hold) int { return cmp.Compare(a.ends, b.ends) })
 	freed := map[uint64]int64{}
 	for _, h := range due[:min(len(due), 1024)] {
 		freed[h.From] += h.Amount
@@ -316,7 +354,7 @@ func (l *Ledger) mandate(c Command) Code {
 	var left *int64
 	code := cmp.Or(when(a.Owner != l.submitter, denied), when(c.Number > 0 && a.Closed, closed), holding(a, c.In))
 	if c.Number > 0 {
-		left, code = &c.Number, cmp.Or(code, when(l.mandates[g].at(latest) == nil && granted >= l.bound("mandates"), full))
+		left, code = &c.Number, cmp.Or(code, when(l.version >= 7 && l.unknown(c.Name), UnknownOwner), when(l.mandates[g].at(latest) == nil && granted >= l.bound("mandates"), full))
 	}
 	if code = cmp.Or(code, l.consentTo(a, c.Number)); code != OK {
 		return code
@@ -377,7 +415,8 @@ func (l *Ledger) reserve(c Command) Code {
 	others := slices.DeleteFunc(slices.Clone(l.ranges), func(r numbers) bool { return r.first == c.Account && r.last == c.Last })
 	overlaps := slices.ContainsFunc(others, func(r numbers) bool { return r.first <= c.Last && c.Account <= r.last })
 	isNew := !c.Flag && len(others) == len(l.ranges)
-	if code := cmp.Or(when(l.submitter != l.issuer, denied), when(overlaps, exists), when(isNew && uint64(len(others)) >= l.bound("ranges"), full)); code != OK {
+	nobody := l.version >= 7 && !c.Flag && c.Name != "" && l.unknown(c.Name)
+	if code := cmp.Or(when(l.submitter != l.issuer, denied), when(nobody, UnknownOwner), when(overlaps, exists), when(isNew && uint64(len(others)) >= l.bound("ranges"), full)); code != OK {
 		return code
 	}
 	l.ranges = others
