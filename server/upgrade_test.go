@@ -52,7 +52,7 @@ func TestAMachineChangesVersionUnderLoad(t *testing.T) {
 		c.Restart(node, next.Factory)
 		c.AwaitReady(node)
 	}
-	c.run(0, "the upgrade to rules 6, state machine version 2", "upgrade", "check", "--node", c.Address("c"))
+	c.run(0, "the upgrade to rules 7, state machine version 2", "upgrade", "check", "--node", c.Address("c"))
 	c.run(4, "state machine version 1", "upgrade", "finish", "--leave-learners")
 	for _, step := range []struct {
 		node  string
@@ -62,7 +62,7 @@ func TestAMachineChangesVersionUnderLoad(t *testing.T) {
 		c.AwaitReady(step.node)
 	}
 	c.run(4, "learner-2", "upgrade", "finish")
-	c.run(0, "The cluster runs rules 6, state machine version 2", "upgrade", "finish", "--leave-learners")
+	c.run(0, "The cluster runs rules 7, state machine version 2", "upgrade", "finish", "--leave-learners")
 	c.run(0, "nothing to finish", "upgrade", "finish")
 	stoppedAt := c.alarm("learner-2", "build_too_old")
 	c.Restart("learner-2", next.Factory)

@@ -75,7 +75,7 @@ func TestBoundsAreLoggedAndHeldTo(t *testing.T) {
 	s.want(0, "references", "bounds", "accounts=1")
 	s.MustRun("open", "2", "--connection", s.UserDir("ann"))
 	s.want(4, "full", "open", "3", "--connection", s.UserDir("ann"))
-	if tailed := s.MustRun("tail", "--json", "--from", "0", "--until", s.field("index", "submit", "end")); !strings.Contains(tailed, `"command":null,"summary":"set the rules of the log to 6, set the rules of the machine to 6, secret, time, listing, owner"`) {
+	if tailed := s.MustRun("tail", "--json", "--from", "0", "--until", s.field("index", "submit", "end")); !strings.Contains(tailed, `"command":null,"summary":"set the rules of the log to 7, set the rules of the machine to 7, secret, time, listing, owner"`) {
 		t.Errorf("the switch is not shown, or its secret is:\n%.3000s", tailed)
 	}
 }
