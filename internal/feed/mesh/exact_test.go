@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tally/internal/testing/kit/logtest"
+	"tally/verify"
 )
 
 const sparseBlocks, sparseEntries = 4, 3000
@@ -80,5 +81,35 @@ func TestAFalseTailIsNeverTakenAndStopsNobody(t *testing.T) {
 	late.Store(n)
 	if c.awaitSize(size, n); len(n.Refusals()) == 0 {
 		t.Error("no false tail was refused, so this shows nothing")
+	}
+}
+
+func TestTheCertificateAfterALargeEntryComesInThatEntrysPart(t *testing.T) {
+	c := newCluster(t)
+	c.unswitched = true
+	from := c.fillLarge(1, 1)
+	size := c.fillLarge(2, verify.MaxPayload-16)
+	asker := c.running().learner("asker")
+	asker.stop()
+	k := logtest.Must(asker.dial(t.Context(), c.voters[0].cfg.Address))
+	k.send(fetch{Serial: 1, From: from, To: size, Exact: true})
+	for got := (parcel{end: from}); got.end < size; {
+		if p, is := logtest.Must(k.read()).(part); is {
+			if c.check(got.add(p.segment, false, asker.lost())); got.end == size && !p.Certified {
+				t.Error("the range's last entry has come without its certificate")
+			}
+		}
+	}
+}
+
+func TestALearnerTakesTheEmptyLastPartOfAnEarlierBuild(t *testing.T) {
+	l, k := &learner{Node: new(Node)}, &link{requests: map[uint32]*request{2: {whole: true}}}
+	for serial := range uint32(3) {
+		if err := l.takePart(k, part{Serial: serial, segment: segment{Certified: true}}); err != nil {
+			t.Errorf("a certificate after its range has ended: %v", err)
+		}
+		if l.takePart(k, part{Serial: serial, segment: segment{Entries: []byte{0}, Certified: true}}) == nil {
+			t.Error("it has taken entries that it did not ask for")
+		}
 	}
 }

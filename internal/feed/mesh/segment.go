@@ -39,6 +39,9 @@ func segments(c local.Span, thin bool) (list []segment, err error) {
 			}
 			length += size
 		}
+		if length == len(raw) { // An exact range's reader would take this part for the last, and not expect the certificate.
+			break
+		}
 		s.Entries, raw, left = raw[:length], raw[length:], left-s.count
 		list = append(list, s)
 	}
