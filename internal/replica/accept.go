@@ -14,7 +14,7 @@ import (
 // Accept verifies a block, then applies, stores and shows it. The block may overlap the prefix;
 // one that adds nothing gives verify.ErrStale. at[i] is where the store already holds run i, or at is nil.
 //
-// It waits while the disk is full or the state is being rebuilt. ErrHalted is this node's own
+// It waits while the disk is full, or needs a snapshot first, or while the state is being rebuilt. ErrHalted is this node's own
 // trouble. Any other error is the block's fault, and has changed nothing.
 func (r *Replica) Accept(b verify.Block, at []store.Position) (verify.Verified, error) {
 	for {
@@ -39,7 +39,7 @@ func (r *Replica) tryAccept(b verify.Block, at []store.Position) (verify.Verifie
 	switch {
 	case r.haltError() != nil:
 		return verify.Verified{}, r.haltError()
-	case s == nil || errors.Is(room, store.ErrFull) || errors.Is(room, store.ErrStopping):
+	case s == nil || s.holdsLog() || errors.Is(room, store.ErrFull) || errors.Is(room, store.ErrStopping):
 		return verify.Verified{}, errWait
 	case room != nil:
 		return verify.Verified{}, r.haltOn(room)
