@@ -48,6 +48,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-spare-without-cores](a-spare-without-cores.md) | Refusing a spare that could not vote at the present rate, and whether a voter with a gap should lead | |
 | [voting-over-a-gap](voting-over-a-gap.md) | A voter that is far behind votes at the log's end while it copies | |
 | [votes-before-clients](votes-before-clients.md) | What a starved voter spends its time on, and why its clients wait for an idle thread | |
+| [every-call-takes-a-turn](every-call-takes-a-turn.md) | How small reads are charged, so that they cannot stop the log | |
 | [what-still-slows-a-failover](what-still-slows-a-failover.md) | A failed leader's saved commands, withheld processors, and a lane that a starved peer paced | |
 | [a-larger-id-window](a-larger-id-window.md) | A larger id window, and a quicker start | |
 | [paced-time](paced-time.md) | Why entries are dated by running time, and not by two clocks | |

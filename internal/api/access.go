@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/credentials/pki"
 	"tally/internal/net/framedrpc"
@@ -31,6 +32,12 @@ const (
 
 // maxWait is how long a read may wait to be as fresh as it asks.
 const maxWait = 5 * time.Second
+
+// await gives the context for a read's wait, which is no work. The read then needs a new [gate.Turn].
+func (s *Server) await(ctx context.Context) (context.Context, context.CancelFunc) {
+	gate.Rest(ctx)
+	return s.Replica.Await(ctx, maxWait)
+}
 
 // reading is one read that has been let in.
 type reading struct {
@@ -70,14 +77,18 @@ func (s *Server) begin(ctx context.Context, roles pki.Roles, fresh demand) (r re
 	}
 	s.reads.Add(1)
 	r.store = s.store.For(ctx)
+	waiting := ctx
 	if fresh.Barrier || fresh.MinSize > s.Replica.View().Size { // no other read waits
 		var cancel context.CancelFunc
-		ctx, cancel = s.Replica.Await(ctx, maxWait)
+		waiting, cancel = s.await(ctx)
 		defer cancel()
 	}
 	r.Server, r.fresh = s, fresh
-	if r.newest, err = s.Replica.Fresh(ctx, fresh.Freshness); err != nil {
+	if r.newest, err = s.Replica.Fresh(waiting, fresh.Freshness); err != nil {
 		return r, s.notFresh(ctx, err)
+	}
+	if err := gate.Turn(ctx); err != nil {
+		return r, err
 	}
 	if r.floor = max(s.shown.floor(r.newest), fresh.MinSize); fresh.Barrier || fresh.toEnd && s.Voter != nil {
 		r.floor = r.newest.Size

@@ -20,7 +20,7 @@ func (s *Server) Barrier(ctx context.Context, request *tallyv1.BarrierRequest) (
 	if len(request.GetChallenge()) != verify.NonceSize {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "a challenge is %d random bytes", verify.NonceSize)
 	}
-	waiting, cancel := s.Replica.Await(ctx, maxWait)
+	waiting, cancel := s.await(ctx)
 	defer cancel()
 	index, proof, err := s.Replica.Challenge(waiting, [verify.NonceSize]byte(request.GetChallenge()))
 	if err != nil {

@@ -112,7 +112,7 @@ func (r reading) confirmResult(ctx context.Context, index uint64, record store.R
 	case !waits:
 		return evidence{}, nil
 	}
-	ctx, cancel := r.Replica.Await(ctx, maxWait)
+	ctx, cancel := r.await(ctx)
 	defer cancel()
 	c, err := r.Replica.ConfirmedResults(ctx, index+1)
 	if err != nil {
@@ -148,7 +148,7 @@ func (r *reading) confirmView(ctx context.Context, same func() bool) error {
 		if err == nil {
 			c.Release()
 		}
-		ctx, cancel := r.Replica.Await(ctx, maxWait)
+		ctx, cancel := r.await(ctx)
 		defer cancel()
 		if c, err = confirmed(ctx, r.newest.Size); err != nil {
 			return unconfirmed(r.newest.Size, err)

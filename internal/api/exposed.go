@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/framedrpc"
 	"tally/internal/replica"
@@ -163,7 +164,10 @@ func (r *reading) exposeEntry(ctx context.Context, index uint64) error {
 	if index >= r.newest.Size {
 		return nil
 	}
-	return r.exposeLog(ctx, index+1)
+	if err := r.exposeLog(ctx, index+1); err != nil {
+		return err
+	}
+	return gate.Turn(ctx)
 }
 
 // exposeMembership has the reading answer under the newest membership, as a state's proof is. A receipt's file needs one for both.
@@ -258,7 +262,7 @@ func (r reading) awaitRows(ctx context.Context, size uint64) (*replica.Confirmed
 	if framedrpc.IsQuick(ctx) {
 		return nil, framedrpc.ErrWouldWait
 	}
-	ctx, cancel := r.Replica.Await(ctx, maxWait)
+	ctx, cancel := r.await(ctx)
 	defer cancel()
 	c, err := r.Replica.ConfirmedRows(ctx, size)
 	if err != nil {

@@ -109,6 +109,7 @@ func (f *follower) awaitState(ctx context.Context) (*replica.Proved, error) {
 	case f.updated && !f.owesRows():
 		least++
 	}
+	gate.Rest(ctx)
 	waiting, cancel := context.WithTimeout(ctx, followHeartbeat)
 	defer cancel()
 	// The voters' own entries prompt no state hash. A caller cannot tell many of those from entries that are held back, so a barrier prompts one.

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/storage/store"
 	"tally/machine"
@@ -173,16 +174,12 @@ func (r reading) awaitLogTime(ctx context.Context, ms int64) error {
 	if ms <= r.newest.Time {
 		return nil
 	}
-	ctx, cancel := r.Replica.Await(ctx, maxWait)
+	waiting, cancel := r.await(ctx)
 	defer cancel()
-	for v := r.newest; v.Time < ms; v = r.Replica.View() {
-		select {
-		case <-v.Next:
-		case <-ctx.Done():
-			return connect.Errorf(connect.CodeUnavailable, "its log time has not reached %d, at verified index %d", ms, v.Size)
-		}
+	if !r.Replica.WaitForTime(waiting, ms) {
+		return connect.Errorf(connect.CodeUnavailable, "its log time has not reached %d, at verified index %d", ms, r.Replica.View().Size)
 	}
-	return nil
+	return gate.Turn(ctx)
 }
 
 // query asks the state machine, and makes the view that answered the reading's newest.

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tally/internal/api/deeds"
+	"tally/internal/api/gate"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
 	"tally/internal/api/proofpb"
@@ -75,6 +76,7 @@ func (s *Server) Tail(ctx context.Context, request *tallyv1.TailRequest, stream 
 
 // awaitMore reports whether the entry at an index may have come within a time, or a state hash that passes it.
 func (r reading) awaitMore(ctx context.Context, index uint64, within time.Duration) bool {
+	gate.Rest(ctx)
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	if index >= r.newest.Size {

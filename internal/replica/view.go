@@ -71,6 +71,8 @@ func (r *Replica) publish(v View) (err error) {
 		v.nextFacts = make(chan struct{})
 	}
 	r.view.Store(&v)
+	r.sizes.Set(v.Size)
+	r.logTimes.Set(v.Time)
 	r.timeliness.note(v.Time, !r.exposure.gate.NeedsBarrier())
 	if old != nil && old.Facts != v.Facts {
 		close(old.nextFacts)
@@ -93,13 +95,14 @@ func (r *Replica) Wait(ctx context.Context, size uint64) (*View, error) {
 		if err := r.haltError(); err != nil {
 			return nil, err
 		}
-		select {
-		case <-v.Next:
-		case <-ctx.Done():
-			return nil, fmt.Errorf("this node has verified %d entries of the %d asked for: %w", v.Size, size, context.Cause(ctx))
+		if !r.sizes.Await(ctx, size) {
+			return nil, fmt.Errorf("this node has verified %d entries of the %d asked for: %w", r.View().Size, size, context.Cause(ctx))
 		}
 	}
 }
+
+// WaitForTime reports whether a view has reached a log time before the end of ctx.
+func (r *Replica) WaitForTime(ctx context.Context, ms int64) bool { return r.logTimes.Await(ctx, ms) }
 
 // Freshness is what a read asks for. The zero value takes whatever the node may expose.
 type Freshness struct {

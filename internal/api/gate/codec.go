@@ -14,7 +14,7 @@ import (
 const (
 	// maxElements is well above what the largest valid request holds.
 	maxElements = 1 << 17
-	// A request with more than manyElements takes turns with the long reads, at about so many in a slice.
+	// A request with more than manyElements takes turns with the calls, at about so many in a slice.
 	manyElements, elementsPerSlice = 2048, 2048
 )
 

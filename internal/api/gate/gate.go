@@ -2,12 +2,14 @@
 //
 // It charges every request to its caller's name before the bytes are read or decoded, and every answer
 // before it is encoded, until it has been sent. It ends calls whose caller has stalled. It shares the
-// processor among long reads by name, and keeps part of it for the log.
+// processor among all calls by name, and keeps part of it for the log.
 //
-// A handler that builds a long answer calls [Spend] for each part. It needs to do nothing else.
+// A handler begins in its call's turn. It calls [Rest] before a wait, [Turn] before it works on,
+// and [Spend] for each part of an answer.
 package gate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -96,11 +98,10 @@ type call struct {
 
 type callKey struct{}
 
+func nameOf(ctx context.Context) string { return cmp.Or(pki.IdentityFrom(ctx).Name, budget.Anonymous) }
+
 func (g *Gate) newCall(ctx context.Context) (*call, context.Context) {
-	name := pki.IdentityFrom(ctx).Name
-	if name == "" {
-		name = budget.Anonymous
-	}
+	name := nameOf(ctx)
 	c := &call{gate: g, name: name, in: g.budget.Bytes.Open(name), out: g.budget.Bytes.Open(name)}
 	return c, context.WithValue(ctx, callKey{}, c)
 }
@@ -115,6 +116,9 @@ func (c *call) close() {
 func (g *Gate) Intercept(next connect.ServerFunc) connect.ServerFunc {
 	return func(ctx context.Context, spec connect.Spec, stream connect.ServerStream) error {
 		if framedrpc.IsQuick(ctx) {
+			if err := g.quickTurn(ctx); err != nil {
+				return err
+			}
 			return next(ctx, spec, stream)
 		}
 		c, overHTTP := ctx.Value(callKey{}).(*call)
@@ -128,6 +132,14 @@ func (g *Gate) Intercept(next connect.ServerFunc) connect.ServerFunc {
 	}
 }
 
+// A command takes its turn in the voter's admission, so that its sender's reads do not hold it up.
+var isCommand = map[string]bool{
+	tallyv1connect.LogServiceSubmitProcedure:      true,
+	tallyv1connect.LedgerServiceExecuteProcedure:  true,
+	tallyv1connect.LedgerServiceOpenProcedure:     true,
+	tallyv1connect.LedgerServiceTransferProcedure: true,
+}
+
 func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.ServerStream, next connect.ServerFunc) error {
 	guarded := &guardedStream{ServerStream: stream, call: c, ctx: ctx, kind: spec.StreamType}
 	if c.web != nil {
@@ -138,6 +150,7 @@ func (c *call) run(ctx context.Context, spec connect.Spec, stream connect.Server
 	var lasting int64
 	switch spec.StreamType {
 	case connect.StreamTypeUnary:
+		guarded.needsTurn = !isCommand[spec.Procedure]
 		return next(ctx, spec, guarded)
 	case connect.StreamTypeServer:
 		if strings.HasPrefix(spec.Procedure, "/grpc.") { // a watch of health, which every stock client may hold
@@ -214,8 +227,23 @@ func exhausted(err error) error {
 	return connect.NewError(connect.CodeResourceExhausted, err.Error()).WithCause(err)
 }
 
-// An answer of one part of up to smallAnswer bytes waits for no turn.
+// An answer of several parts, or of over smallAnswer bytes, is long. A name builds only a few of those at once.
 const smallAnswer = 32 << 10
+
+// Turn waits for the call's next turn, unless its present one lasts. Its error is the call's. Call it from the handler's goroutine.
+func Turn(ctx context.Context) error {
+	if c, guarded := ctx.Value(callKey{}).(*call); guarded {
+		return c.awaitTurn(ctx, false)
+	}
+	return nil
+}
+
+// Rest ends the call's turn. Call it from the handler's goroutine.
+func Rest(ctx context.Context) {
+	if c, guarded := ctx.Value(callKey{}).(*call); guarded {
+		c.leaveTurn()
+	}
+}
 
 // Spend accounts for a part of an answer, of about so many bytes, that the handler is going to build.
 // It may wait for the caller's turn. Its error is the call's. Call it from the handler's goroutine.
@@ -225,10 +253,8 @@ func Spend(ctx context.Context, bytes int) error {
 		return nil
 	}
 	c.parts++
-	if c.parts > 1 || bytes > smallAnswer {
-		if err := c.awaitTurn(ctx); err != nil {
-			return err
-		}
+	if err := c.awaitTurn(ctx, c.parts > 1 || bytes > smallAnswer); err != nil {
+		return err
 	}
 	if err := c.out.Charge(int64(bytes)); err != nil {
 		return exhausted(err)
@@ -244,9 +270,19 @@ type guardedStream struct {
 	ctx     context.Context
 	kind    connect.StreamType
 	prepaid int64
+	// needsTurn is true of a unary call. Its turn begins once its request has come, however slowly.
+	needsTurn bool
 }
 
 func (s *guardedStream) Receive(message any) error {
+	err := s.receive(message)
+	if err == nil && s.needsTurn {
+		return s.awaitTurn(s.ctx, false)
+	}
+	return err
+}
+
+func (s *guardedStream) receive(message any) error {
 	if s.web == nil {
 		return s.ServerStream.Receive(message)
 	}

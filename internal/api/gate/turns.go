@@ -3,6 +3,7 @@ package gate
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -12,18 +13,22 @@ import (
 )
 
 const (
-	// slice is how long a long read runs before it lets others run. Go would preempt it only after 10 ms,
+	// slice is how long a call runs before it lets others run. Go would preempt it only after 10 ms,
 	// and on a node with few cores every command would wait that long, several times over.
 	slice = 400 * time.Microsecond
 	// credit is how far the schedule may lag behind the clock, which makes up for sleeps that overrun.
 	credit = 2 * time.Millisecond
-	// maxQueueing is how long a long read waits for the earlier ones of its name.
+	// longestSlice is the most that a slice is charged. Beyond that the call has probably waited, for a disk or a peer.
+	longestSlice = 4 * slice
+	// quickPerSlice is about how many quick calls fill a slice.
+	quickPerSlice = 128
+	// maxQueueing is how long a call waits for the earlier ones of its name.
 	maxQueueing = 3 * time.Second
 )
 
-// turns shares some of the processor among long reads. Each books its slices on one schedule, and
-// since a name has only a few reads on it at a time, every busy name gets about the same.
-// A read that waits for a disk or a peer books nothing meanwhile, and so holds up only its own name.
+// turns shares some of the processor among calls. Each books its slices on one schedule, and is charged the time that
+// it then takes. Since a name has only a few calls on the schedule at a time, every busy name gets about the same.
+// A call that waits for a disk or a peer books nothing meanwhile, and holds up its own name only if its answer is long.
 type turns struct {
 	cores   float64
 	perName int
@@ -34,7 +39,7 @@ type turns struct {
 	queues map[string]*queue
 }
 
-// queue is the long reads of one name.
+// queue is the calls of one name that wait for the schedule, or build long answers.
 type queue struct {
 	running chan struct{}
 	members int
@@ -61,6 +66,15 @@ func (s *schedule) book(work time.Duration, cores float64) time.Duration {
 	delay := s.free.Sub(now)
 	s.free = s.free.Add(time.Duration(float64(work) / cores))
 	return delay
+}
+
+// bookIfFree books a slice only if that need not wait.
+func (t *turns) bookIfFree() bool {
+	if t.book(slice) <= 0 {
+		return true
+	}
+	t.book(-slice)
+	return false
 }
 
 func (t *turns) book(work time.Duration) time.Duration { return t.schedule.book(work, t.cores) }
@@ -90,25 +104,51 @@ func (t *turns) leave(name string) {
 
 // turn is one call's place on the schedule.
 type turn struct {
-	queue *queue    // nil unless the call is among its name's running reads
-	ends  time.Time // of its slice
+	queue *queue    // nil unless the call is among its name's running ones
+	began time.Time // its slice; zero if it has none
 }
 
 // awaitTurn returns at once while the call's slice lasts, and otherwise waits for its next.
-func (c *call) awaitTurn(ctx context.Context) error {
-	if time.Now().Before(c.turn.ends) {
+// A call with a long answer keeps its place among its name's running ones until that is sent.
+func (c *call) awaitTurn(ctx context.Context, long bool) error {
+	placed := c.turn.queue != nil
+	if (placed || !long) && time.Since(c.turn.began) < slice {
 		return nil
 	}
-	if err := c.takeTurn(ctx, slice); err != nil {
-		return err
+	c.endSlice()
+	if long = long || placed; long || !c.gate.turns.bookIfFree() {
+		if err := c.takeTurn(ctx, slice); err != nil {
+			return err
+		}
 	}
-	c.turn.ends = time.Now().Add(slice)
+	if !long {
+		c.leavePlace()
+	}
+	c.turn.began = time.Now()
 	return nil
+}
+
+// endSlice corrects the slice's booking by the time that it took.
+func (c *call) endSlice() {
+	if !c.turn.began.IsZero() {
+		c.gate.turns.book(min(time.Since(c.turn.began), longestSlice) - slice)
+		c.turn.began = time.Time{}
+	}
+}
+
+// quickTurn has one quick call of many wait for a slice for them all, since a turn costs about as much as such a call.
+func (g *Gate) quickTurn(ctx context.Context) error {
+	if rand.N(quickPerSlice) > 0 || g.turns.bookIfFree() {
+		return nil
+	}
+	c := call{gate: g, name: nameOf(ctx)}
+	return c.work(ctx, slice)
 }
 
 // work waits for the turn of one piece of work that cannot be cut into slices.
 func (c *call) work(ctx context.Context, length time.Duration) error {
-	defer c.leaveTurn()
+	c.endSlice()
+	defer c.leavePlace()
 	return c.takeTurn(ctx, length)
 }
 
@@ -150,7 +190,7 @@ func (c *call) enqueue(ctx context.Context) error {
 	case <-ctx.Done():
 		err = ctx.Err()
 	case <-time.After(maxQueueing):
-		err = exhausted(fmt.Errorf("%s is %w: its long reads have queued for %v at this node; run fewer at once, or ask a learner",
+		err = exhausted(fmt.Errorf("%s is %w: its calls have queued for %v at this node; run fewer at once, or ask a learner",
 			c.name, budget.ErrExhausted, maxQueueing))
 	}
 	turns.leave(c.name)
@@ -158,16 +198,17 @@ func (c *call) enqueue(ctx context.Context) error {
 	return err
 }
 
-// leaveTurn gives back the rest of the call's slice, and its place.
 func (c *call) leaveTurn() {
+	c.endSlice()
+	c.leavePlace()
+}
+
+func (c *call) leavePlace() {
 	if c.turn.queue == nil {
 		return
-	}
-	if unused := time.Until(c.turn.ends); unused > 0 {
-		c.gate.turns.book(-unused)
 	}
 	<-c.turn.queue.running
 	c.gate.turns.leave(c.name)
 	c.gate.budget.Reads.Release(c.name, 1)
-	c.turn = turn{}
+	c.turn.queue = nil
 }
