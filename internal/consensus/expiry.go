@@ -22,7 +22,7 @@ type expiry struct {
 // hear takes a status of the process with the listed key. The sync that covers a tail may wait for one that is under way, so two must end.
 func (e *expiry) hear(s *Status, own *link) {
 	switch {
-	case s.Certified.Before(e.goal):
+	case s.Certified.Before(e.goal) || s.ApplyingBehind: // With a gap, its log and its votes there are far older than it says.
 		e.run = 0
 	case s.Run != e.run:
 		if !s.Certified.Before(own.order.next) {

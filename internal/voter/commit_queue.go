@@ -13,8 +13,8 @@ const (
 	// It is behind from when more waits than all three lanes can hold, which shows that another voter has applied more, until little does.
 	behindFrom  = (verify.Seats + 1) * MaxBacklog
 	behindUntil = behindFrom / 16
-	// The core waits while there are so many commits, or they cost more than the queue's limit.
-	maxCommits = 1 << 16
+	// slotCost is the memory that a commit keeps beside its entries: its certificate, its batches' heads and its records' places.
+	slotCost = 4 << 10
 )
 
 // mergedBytes bounds a commit that is made of several, and so also how far checking runs ahead of applying.
@@ -36,15 +36,16 @@ type commitLine struct {
 	commits []commit
 	bytes   int
 	entries int
+	slots   int
 	busy    bool // the step has an earlier one
 }
 
 func (l *commitLine) push(c commit) {
-	l.commits, l.bytes, l.entries = append(l.commits, c), l.bytes+c.bytes, l.entries+c.entries
+	l.commits, l.bytes, l.entries, l.slots = append(l.commits, c), l.bytes+c.bytes, l.entries+c.entries, l.slots+c.slots
 }
 
-// cost is as in [Cost].
-func (l *commitLine) cost() int { return l.bytes + l.entries*entryCost }
+// cost is as in [Cost], and that of the slots.
+func (l *commitLine) cost() int { return l.bytes + l.entries*entryCost + l.slots*slotCost }
 
 func (l *commitLine) ready() bool { return len(l.commits) > 0 && !l.busy }
 
@@ -55,7 +56,7 @@ func (l *commitLine) take() commit {
 		n++
 	}
 	clear(l.commits[:n])
-	l.commits, l.bytes, l.entries, l.busy = l.commits[n:], l.bytes-c.bytes, l.entries-c.entries, true
+	l.commits, l.bytes, l.entries, l.slots, l.busy = l.commits[n:], l.bytes-c.bytes, l.entries-c.entries, l.slots-c.slots, true
 	return c
 }
 
@@ -92,7 +93,7 @@ func (q *commitQueue) allowGrowth(allowed bool) {
 func (q *commitQueue) filledShare() float64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return max(float64(q.cost())/float64(q.most), float64(len(q.unchecked.commits))/maxCommits)
+	return float64(q.cost()) / float64(q.most)
 }
 
 func (q *commitQueue) awaitRoom() {
@@ -109,9 +110,7 @@ func (q *commitQueue) hasRoom() bool {
 	return !q.full()
 }
 
-func (q *commitQueue) full() bool {
-	return q.cost() > q.limit || len(q.unchecked.commits)+len(q.checked.commits) > maxCommits
-}
+func (q *commitQueue) full() bool { return q.cost() > q.limit }
 
 // due is the line whose step can be taken now, or nil.
 func (q *commitQueue) due() *commitLine {

@@ -127,3 +127,19 @@ func TestAQueueThatMayNotGrowLetsTheCoreGoOnAsFastAsItIsApplied(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallCommitsMayFillAllOfTheQueuesRoom(t *testing.T) {
+	t.Parallel()
+	q := newCommitQueue(1 << 30)
+	q.allowGrowth(true)
+	pushed := 0
+	for ; q.hasRoom(); pushed++ {
+		q.push(commit{bytes: 100, entries: 1, slots: 1})
+	}
+	if want := 1<<30/(100+entryCost+slotCost) + 1; pushed != want {
+		t.Errorf("it is full after %d commits, and has room for %d", pushed, want)
+	}
+	if q.unchecked.take(); !q.hasRoom() {
+		t.Error("taking some has made no room")
+	}
+}

@@ -19,7 +19,7 @@ import (
 // ArchiveSighting is what a survivor found of the archive.
 type ArchiveSighting struct {
 	Place  string `json:"place"`
-	Sealed uint64 `json:"sealed"`
+	Sealed uint64 `json:"sealed"` // or packed, if that is more
 	// SealedBy is the cluster that certified the newest seal.
 	SealedBy verify.ClusterID `json:"sealed_by,omitzero"`
 	Unread   string           `json:"unread,omitempty"` // why it could not tell how many entries are sealed
@@ -100,7 +100,7 @@ func (n *stopped) sight(ctx context.Context, place string) *ArchiveSighting {
 type sealed struct {
 	archive *archive.Archive
 	archive.Sealed
-	unproved debt // the newest seal, if it is damaged
+	unproved debt // what lies past that, under a damaged seal or under none
 }
 
 func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial bucket.Dial) (s sealed, err error) {
@@ -109,12 +109,20 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 	if s.archive, err = archive.OpenVia(place, genesis, dial); err != nil {
 		return s, err
 	}
+	packed, err := s.archive.Packed(ctx) // First, since a writer seals a pack after it has written it.
+	if err != nil {
+		return s, err
+	}
 	s.Sealed, err = s.archive.NewestPast(ctx, func(size uint64, _ archive.Sealed, loss error) bool {
 		if loss != nil && s.unproved.cause == nil {
 			s.unproved = debt{size, fmt.Errorf("the archive had %d entries, and their seal proves nothing; put back a sound copy, or else move it away once the successor is founded: %w", size, loss)}
 		}
 		return loss != nil
 	})
+	if sealedTo := max(s.Anchor.Size(), s.unproved.size); packed > sealedTo {
+		unsealed := fmt.Errorf("the archive has packs up to index %d, and no seal past index %d proves them; put the seals back, or fence a node that has those entries", packed, sealedTo)
+		s.unproved = debt{packed, errors.Join(s.unproved.cause, unsealed)}
+	}
 	if err == nil {
 		err = s.archive.Identify(ctx) // A mount point with nothing mounted has no seals, and an unfinished copy may lack the newest.
 	}
@@ -151,7 +159,7 @@ func isSealedBy(ctx context.Context, g verify.Genesis, r Request) bool {
 }
 
 // consultArchive returns the archive, if it has sealed more than the source's log.
-// The survivors' sightings stand in for an archive that only the nodes can reach.
+// The survivors' sightings stand in only for one that cannot be read from here, since it may have grown after the fencing.
 func (e *recoveredLog) consultArchive(ctx context.Context, r Request) (*sealed, error) {
 	places := r.archivePlaces()
 	unsighted := slices.Clone(places)
@@ -171,9 +179,6 @@ func (e *recoveredLog) consultArchive(ctx context.Context, r Request) (*sealed, 
 		return nil, fmt.Errorf("%w, if the cluster had an archive: these logs are from before the switch, so they cannot name one.\n"+
 			"Say where it is with --archive, or add --without-archive", ErrWouldDrop)
 	}
-	if len(unsighted) == 0 && most <= e.frontier.Size() {
-		return nil, nil //nolint:nilnil // It has nothing to add.
-	}
 	var best *sealed
 	var unread bool // by the survivors too
 	var seen uint64
@@ -181,7 +186,7 @@ func (e *recoveredLog) consultArchive(ctx context.Context, r Request) (*sealed, 
 		s, err := openSealed(ctx, place, e.trust.History().Genesis(), nil)
 		if err != nil {
 			failures = errors.Join(failures, fmt.Errorf("%s: %w", place, err))
-			unread = unread || slices.Contains(unsighted, place)
+			unread, e.unread = unread || slices.Contains(unsighted, place), append(e.unread, place)
 			continue
 		}
 		e.debts, seen = append(e.debts, s.unproved), max(seen, s.Anchor.Size(), s.unproved.size)

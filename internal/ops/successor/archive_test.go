@@ -57,6 +57,29 @@ func TestDamageInTheArchiveCostsOnlyWhatFollowsIt(t *testing.T) {
 	}
 }
 
+func TestFoundReadsTheArchiveAsItIsNowAndNamesPacksThatLackTheirSeals(t *testing.T) {
+	t.Parallel()
+	d, place := archivingDrill(t)
+	learner := d.Learners[0]
+	d.awaitLoggedPlace(learner, place)
+	learner.Stop()
+	d.fence(learner)
+	d.sealAPack(place)
+	for _, n := range d.Voters {
+		n.Kill()
+	}
+	found := append(d.found(d.planVoters("d", "e", "f")...), "--dry-run")
+	if f := d.mustFound(found); f.Certified != archive.PackSize {
+		t.Errorf("it inherits %d entries of the archive's %d", f.Certified, archive.PackSize)
+	}
+	testkit.Must(t, os.RemoveAll(logtest.Must(filepath.Glob(place + "/*/seals"))[0]))
+	d.MustFail(4, append(found, "--archive", place), "put the seals back", fmt.Sprintf("to %d:", archive.PackSize-1))
+	testkit.Must(t, os.Rename(place, filepath.Join(t.TempDir(), "elsewhere")))
+	if f := d.mustFound(found); !slices.Equal(f.UnreadArchives, []string{place}) {
+		t.Errorf("it goes by the learner's look at the archive, and says so of %q", f.UnreadArchives)
+	}
+}
+
 func TestAPrunedVoterFoundsASuccessorOnceALostArchiveIsGivenUp(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()

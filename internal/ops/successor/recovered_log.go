@@ -27,8 +27,9 @@ type recoveredLog struct {
 
 	mendings []*mending
 
-	reads []read
-	extra []taken // from the stretches; the archive has those between them
+	reads  []read
+	unread []string // places of the archive that only the survivors could read
+	extra  []taken  // from the stretches; the archive has those between them
 	// lost are the attachments that earlier foundings gave up. With takesThin, this one gives up any other that nobody has.
 	lost      verify.Lost
 	takesThin bool
