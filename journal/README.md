@@ -42,11 +42,12 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-votes-way-to-the-disk](a-votes-way-to-the-disk.md) | A vote's way to the disk | **In part left out** of [the merge](the-merge.md). |
 | [a-voter-that-falters](a-voter-that-falters.md) | A voter that falters, with [a patch not taken](a-voter-that-falters.all-to-the-leader.patch) | |
 | [three-trips-and-jitter](three-trips-and-jitter.md) | A takeover in three trips, and timeouts that follow jitter | **In part left out** of [the merge](the-merge.md). A takeover now takes [two trips](a-takeover-in-two-trips.md). |
-| [a-takeover-in-two-trips](a-takeover-in-two-trips.md) | The followers' joint proposal, and what else a failover cost | |
+| [a-takeover-in-two-trips](a-takeover-in-two-trips.md) | The followers' joint proposal, and what else a failover cost | **In part replaced.** Its certificate now takes [a third trip](signing-only-what-is-held.md). |
 | [one-durable-step](one-durable-step.md) | Tickets and named batches, so that a receipt waits for one sync and one call to a notary | |
 | [voting-before-applying](voting-before-applying.md) | A voter votes while its applying lags | |
 | [a-spare-without-cores](a-spare-without-cores.md) | Refusing a spare that could not vote at the present rate, and whether a voter with a gap should lead | |
-| [voting-over-a-gap](voting-over-a-gap.md) | A voter that is far behind votes at the log's end while it copies | |
+| [voting-over-a-gap](voting-over-a-gap.md) | A voter that is far behind votes at the log's end while it copies | **Taken out.** See [signing-only-what-is-held](signing-only-what-is-held.md). |
+| [signing-only-what-is-held](signing-only-what-is-held.md) | Taking out the bridge and the vote for a joint proposal, and what opens the journals that have them | |
 | [votes-before-clients](votes-before-clients.md) | What a starved voter spends its time on, and why its clients wait for an idle thread | |
 | [every-call-takes-a-turn](every-call-takes-a-turn.md) | How small reads are charged, so that they cannot stop the log | |
 | [what-still-slows-a-failover](what-still-slows-a-failover.md) | A failed leader's saved commands, withheld processors, and a lane that a starved peer paced | |

@@ -21,7 +21,7 @@ type Unfinished struct {
 	// Unslotted are those of them that can be put in order.
 	Unslotted Unslotted
 	// PastGap is the log's size after the journal's last vote, if a gap lies before that, and otherwise zero.
-	// Only the sixth release leaves such votes, and they can be finished only on a log that has the gap's entries.
+	// Only the seventh release leaves such votes, and they can be finished only on a log that has the gap's entries.
 	PastGap uint64
 }
 

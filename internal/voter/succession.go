@@ -38,7 +38,7 @@ func (j Journal) Cluster() verify.ClusterID { return consensus.LastStamp(j.recor
 // Lost reports whether the voter knew of a loss of data that no readmission has made good.
 func (j Journal) Lost() bool { return consensus.LastStamp(j.records).AfterLoss != verify.PublicKey{} }
 
-// Bridges are those that the sixth release has crossed.
+// Bridges are those that the seventh release has crossed.
 func (j Journal) Bridges() []consensus.Bridge { return consensus.Bridges(j.records) }
 
 // Finish returns what the records add to a log, which trust, order and ids describe.

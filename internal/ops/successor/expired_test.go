@@ -12,8 +12,9 @@ import (
 	"tally/internal/testing/kit/testcluster"
 )
 
-func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
-	d := newDrill(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second})
+// forgetALoneVote leaves a voter down with the only vote for a payment, while the others go on until they have forgotten its id.
+// It returns their reader, and its answer for that id.
+func (d *drill) forgetALoneVote() (lone *testcluster.Node, payment client.Command, reader *client.Client, absent error) {
 	leader := d.Voters[0].Status().GetVoter().GetLeader()
 	at := max(0, slices.IndexFunc(d.Voters, func(n *testcluster.Node) bool { return n.Name == leader }))
 	lone, others := d.Voters[at], slices.Delete(slices.Clone(d.Voters), at, at+1)
@@ -34,8 +35,7 @@ func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
 	for _, n := range others {
 		n.Start()
 	}
-	reader := d.Client("admin", others...)
-	var absent error
+	reader = d.Client("admin", others...)
 	d.Await(func() error {
 		if d.submit(pay(1), others...).Certificate.Forgotten < payment.ID.Time() { // The window moves only past ids that are in the log.
 			return errors.New("the id is not forgotten")
@@ -45,6 +45,12 @@ func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
 		}
 		return nil
 	})
+	return lone, payment, reader, absent
+}
+
+func TestASuccessorBooksNoIDThatWasCalledExpired(t *testing.T) {
+	d := newDrill(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second})
+	lone, payment, reader, absent := d.forgetALoneVote()
 	if errors.Is(absent, client.ErrExpired) {
 		t.Fatalf("a successor of %s would book the id, and the others say: %v", lone.Name, absent)
 	}

@@ -79,7 +79,7 @@ func bridgesToCross(all []consensus.Bridge, last store.Ending, ended bool, size 
 	return all
 }
 
-// journalReplay runs a journal from the end of the log, and then from the end of each gap that the sixth release has left in it.
+// journalReplay runs a journal from the end of the log, and then from the end of each gap that the seventh release has left in it.
 type journalReplay struct {
 	voter.Journal
 	survivor *Survivor

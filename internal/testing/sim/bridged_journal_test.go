@@ -10,7 +10,7 @@ import (
 	"tally/verify"
 )
 
-// rewriteWithBridges crashes a machine, and leaves it the disk that the sixth release would have had after crossing a bridge in place of
+// rewriteWithBridges crashes a machine, and leaves it the disk that the seventh release would have had after crossing a bridge in place of
 // each of the last blocks that the feed has brought: its log ends before the first, and all that follows is in the journal alone.
 func (m *machine) rewriteWithBridges(most int) (bridges int) {
 	m.crash()
@@ -124,7 +124,7 @@ func TestPromisesHoldOnJournalsThatHaveBridges(t *testing.T) {
 	}
 }
 
-// giveGap follows the sixth release in giving only a proven voter a gap, and only one voter at a time.
+// giveGap follows the seventh release in giving only a proven voter a gap, and only one voter at a time.
 func (w *world) giveGap() bool {
 	m := pick(w, w.machines...)
 	if w.calm || m.process == nil || !m.core.Disk().Proven || !w.oneIn(3) || slices.ContainsFunc(w.machines, (*machine).hasGap) {
