@@ -87,11 +87,16 @@ func (p *arguments) amount(text, what, named string, found assetFinder) int64 {
 }
 
 // checkAmount refuses an amount that may mean more or less than its digits do in the ledger.
-func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, isResend func() bool) error {
+func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, isResend func() (bool, error)) error {
 	asset, err := t.of.read(ctx, r)
+	if errors.Is(err, client.ErrNotFound) && t.places > 0 {
+		if resent, unknown := isResend(); resent || unknown != nil {
+			return unknown // The ledger may know it from its first try, which may have ended its hold.
+		}
+	}
 	switch {
-	case errors.Is(err, client.ErrNotFound) && (t.places == 0 || isResend()):
-		return nil // The ledger will refuse it, or knows it from its first try, which may have ended its hold.
+	case errors.Is(err, client.ErrNotFound) && t.places == 0:
+		return nil // The ledger will refuse it, or knows it from its first try.
 	case errors.Is(err, errNoDecimalsYet) && t.places == 0:
 		return nil
 	case errors.Is(err, errNoDecimalsYet):
@@ -111,18 +116,27 @@ func (a *app) checkAmount(ctx context.Context, r *client.Reader, t typedAmount, 
 }
 
 // isSaved reports that the log already has a command under this id, or a booking under its reference. Sending it again then pays nothing.
-func isSaved(ctx context.Context, r *client.Reader, id string, c ledger.Command) bool {
+func isSaved(ctx context.Context, r *client.Reader, id string, c ledger.Command) (bool, error) {
+	byID, byReference := client.ErrNotFound, client.ErrNotFound
 	if parsed, err := parseID(id); err == nil {
-		if _, err := r.Lookup(ctx, parsed, afterBarrier); err == nil {
-			return true
-		}
+		_, byID = r.Lookup(ctx, parsed, afterBarrier)
 	}
-	referenced, is := c.(ledger.Referenced)
-	if !is {
-		return false
+	if referenced, is := c.(ledger.Referenced); is && byID != nil {
+		_, byReference = r.FindReference(ctx, "", referenced.Reference, afterBarrier)
 	}
-	_, err := r.FindReference(ctx, "", referenced.Reference, afterBarrier)
-	return err == nil
+	if byID == nil || byReference == nil {
+		return true, nil
+	}
+	return false, cmp.Or(unlessAbsent(byID), unlessAbsent(byReference))
+}
+
+// unlessAbsent takes the error of a search for an earlier try. Only one that was ruled out may be reported as a refusal.
+func unlessAbsent(err error) error {
+	if err == nil || errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrUnknown) {
+		return nil
+	}
+	// Not wrapped, so that the cause does not choose the exit code.
+	return withExit(exitUnknown, fmt.Errorf("nothing was sent now, but an earlier try may have been booked, and cannot be looked up: %v", err)) //nolint:errorlint
 }
 
 func (t typedAmount) fits(asset ledger.Asset) error {

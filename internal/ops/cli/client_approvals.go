@@ -145,9 +145,9 @@ func (a *app) approveCommand() *cobra.Command {
 				}
 				found, err := r.Entry(ctx, index, fresh)
 				if errors.Is(err, client.ErrDenied) {
-					if sent, saved := savedApproval(ctx, r, f.id, index); saved { // The first try may be what has ended the wait.
+					if sent, saved, unknown := savedApproval(ctx, r, f.id, index); saved || unknown != nil { // The first try may be what has ended the wait.
 						approval, f.memo = sent.Approval, cmp.Or(f.memo, sent.Memo)
-						return nil
+						return unknown
 					}
 					return withExit(exitRefused, fmt.Errorf("nothing was sent, since entry %d does not wait for your approval: it may have been approved or rejected, or have expired", index))
 				} else if err != nil {
@@ -170,10 +170,13 @@ func (a *app) approveCommand() *cobra.Command {
 }
 
 // savedApproval finds the reader's own approval of an entry under an id.
-func savedApproval(ctx context.Context, r *client.Reader, id string, index uint64) (sent client.Waiting, saved bool) {
+func savedApproval(ctx context.Context, r *client.Reader, id string, index uint64) (sent client.Waiting, saved bool, _ error) {
+	if id == "" {
+		return sent, false, nil
+	}
 	parsed, err := parseID(id)
 	if err != nil {
-		return sent, false
+		return sent, false, err
 	}
 	found, err := r.Lookup(ctx, parsed, afterBarrier)
 	if err == nil {
@@ -182,7 +185,7 @@ func savedApproval(ctx context.Context, r *client.Reader, id string, index uint6
 	command, _ := ledger.ParseCommand(found.Entry.Command)
 	sent.Approval, saved = command.(ledger.Approve)
 	sent.Memo = string(found.Entry.Attachment)
-	return sent, err == nil && saved && sent.Approval.Entry == index
+	return sent, err == nil && saved && sent.Approval.Entry == index, unlessAbsent(err)
 }
 
 func (a *app) rejectCommand() *cobra.Command {

@@ -62,7 +62,7 @@ func (a *app) ledgerCommand(command *cobra.Command, count cobra.PositionalArgs, 
 			return usageError("with --minor-units, %s is a whole number, not %q", p.typed.what, p.typed.text)
 		} else if !minorUnits && p.typed.units != 0 {
 			f.check = func(ctx context.Context, r *client.Reader) error {
-				return a.checkAmount(ctx, r, p.typed, func() bool { return isSaved(ctx, r, f.id, c) })
+				return a.checkAmount(ctx, r, p.typed, func() (bool, error) { return isSaved(ctx, r, f.id, c) })
 			}
 		}
 		built := client.LedgerCommand(c, "")

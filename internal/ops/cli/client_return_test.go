@@ -50,3 +50,19 @@ func TestANumberThatReadsAsADateIsNotTakenForAnIndex(t *testing.T) {
 	s.MustRun("open", "2")
 	s.want(0, "balance of 0", "balance", "2", "--before", "index:"+s.field("index", "transfer", "1", "2", "5"))
 }
+
+func TestAResentPostThatCannotBeLookedUpIsNotCalledRefused(t *testing.T) {
+	archive, away := t.TempDir(), filepath.Join(t.TempDir(), "away")
+	s := startSession(t, testcluster.Options{Args: []string{"--archive", archive, "--retain", "1MiB"}})
+	s.MustRun("open", "2", "--issuing", "--asset", "EUR", "--decimals", "2")
+	s.MustRun("open", "3", "--asset", "EUR")
+	s.MustRun("hold", "2", "3", "5.00", "--for", "1h", "--reference", "ORDER")
+	post := []string{"post", "ORDER", "5.00", "--reference", "PAID"}
+	s.MustRun(post...)
+	s.Prune(s.Voters[0].Status().GetVerifiedIndex(), s.Voters...)
+	testkit.Must(t, os.Rename(archive, away))
+	if out := s.Run(post...); out.Code != 0 && out.Code != 5 {
+		t.Errorf("the post has paid: %+v", out)
+	}
+	s.want(4, "nothing was sent", "post", "ORDER", "5.00", "--reference", "ANOTHER")
+}
