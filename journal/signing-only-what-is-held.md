@@ -60,5 +60,6 @@ In simulated milliseconds, as medians of 20 kills of the leader:
 
 ## Leads that were only read
 - **A successor's order starts with `claimed` unset.** It matters only for a batch that was sealed with no catalog in view. A successor's voters start their cores on the whole inherited state, and a core takes no step once its state is gone, so no such batch is submitted. One would be refused as `too_old`, and not paid.
+- **A lost voter's key can be listed before it has the log,** if it has heard only a lagging peer. Both signers of that readmission now hold the whole log, so every entry still has two copies then.
 - **One balance after a series of successors differed from a tester's record.** That run kept no list of payments, most of its successors came from a learner alone, which voids later receipts, and two runs that compared every receipt found nothing. Nothing is left to examine.
   The two silent losses that we know of in a founding are [an archive that was not read](bugs/archive-unread-at-founding.md) and [a survivor's snapshot](bugs/votes-past-a-gap-dropped.md), and either could explain it.

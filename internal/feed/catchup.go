@@ -12,6 +12,8 @@ import (
 const (
 	// farBehind is the gap, in entries, beyond which a node fetches from several sources.
 	farBehind = 100_000
+	// streamable is the gap on which one source still gains.
+	streamable = farBehind / 4
 	// A source is asked for about spanBytes at a time. Each range runs on to a certificate, so short
 	// ones waste bytes; long ones do not fit their inbox, and leave the source idle.
 	spanBytes = inboxBytes / 2
@@ -32,7 +34,7 @@ var errNoSource = errors.New("no source that answers has the next entries")
 // fetchFrom fetches side by side from the sources, and drops any that fails.
 func (n *Node) fetchFrom(sources []*source, accept func(verify.Block) error) (*fetch, error) {
 	from, began := n.cfg.Log.Head().Size, time.Now()
-	f := &fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan, news: make(chan struct{}, 1)}
+	f := &fetch{node: n, accept: accept, at: from, lapFrom: from, span: firstSpan, persists: n.cfg.Voter, news: make(chan struct{}, 1)}
 	err := f.run(sources)
 	n.logGain("fetched a gap in the log", sources, from, began, err, "waited", f.waited.Round(time.Millisecond))
 	return f, err
@@ -88,6 +90,7 @@ type fetch struct {
 	lapFrom   uint64 // where it began
 	lapBefore uint64 // the length of the lap that ended there
 	span      uint64
+	persists  bool          // The log may be waiting for this node, and a search for sources would cost it more than a slow lap wins.
 	waited    time.Duration // for the sources
 	stalled   time.Duration // the part of that since the last block
 	// What has been fetched of late, to tell the mean size of an entry.
@@ -100,7 +103,7 @@ func byLatest(a, b *lane) int { return cmp.Compare(a.latest.Load(), b.latest.Loa
 // needs the feed only until those meet its log. It would fall back out of their reach during each search for new sources.
 func (f *fetch) tail(accept func(verify.Block) error) error {
 	l := slices.MaxFunc(f.lanes, byLatest)
-	if l.latest.Load() > f.at+farBehind/4 {
+	if l.latest.Load() > f.at+streamable {
 		return nil // One source would not gain on such a log.
 	}
 	defer time.AfterFunc(tailTime, l.hangUp).Stop()
@@ -115,14 +118,15 @@ func (f *fetch) tail(accept func(verify.Block) error) error {
 
 // goal is the lap's end, as far as any source that is left holds it. Once that is reached, it moves on to the most that one has gained
 // meanwhile, while each such lap is much shorter than one of the last two. Sources send far ahead, so after a long lap
-// their sizes are old, and the next is too short to judge by.
+// their sizes are old, and the next is too short to judge by. A voter goes on while it gains at all, until a stream can take over.
 func (f *fetch) goal() uint64 {
 	if f.at < f.to {
 		return min(f.to, slices.MaxFunc(f.lanes, byLatest).latest.Load())
 	}
-	to := f.at
+	to, before := f.at, max(f.at-f.lapFrom, f.lapBefore)
 	for _, l := range f.lanes {
-		if latest := l.latest.Load(); latest >= f.at+shortestLap && latest-f.at <= max(f.at-f.lapFrom, f.lapBefore)/2 {
+		latest := l.latest.Load()
+		if lap := latest - min(latest, f.at); lap >= shortestLap && lap <= before/2 || f.persists && lap > streamable && lap <= before {
 			to = max(to, latest)
 		}
 	}

@@ -220,3 +220,26 @@ func TestNeitherAStragglerNorABoasterSetsTheNextLap(t *testing.T) {
 		t.Errorf("the sources go on to %d", to)
 	}
 }
+
+// A starved voter takes 10 entries while the log gains 7. Each search for sources would cost it more than a lap has won.
+func TestAVoterThatGainsSlowlyKeepsItsSourcesUntilItIsNear(t *testing.T) {
+	inSimulatedTime(t, func(t *testing.T, c *cluster) {
+		seats := c.log.Membership.Seats
+		peer := c.voter(seats[0])
+		var size uint64
+		for range 100 {
+			size = c.fill(600)
+		}
+		lagging := c.emptyVoter(seats[2])
+		_, err := lagging.fetchFrom([]*source{c.open(lagging.cfg.Dial, peer.cfg.Address)}, func(b verify.Block) error {
+			for range b.Len() * 7 / 10 / 420 {
+				size = c.fill(420)
+			}
+			time.Sleep(time.Duration(b.Len()) * time.Second / 58_000)
+			return lagging.log.Accept(b)
+		})
+		if left := size - lagging.log.Head().Size; err != nil || left > farBehind/3 {
+			t.Errorf("it leaves its source %d entries behind: %v", left, err)
+		}
+	})
+}
