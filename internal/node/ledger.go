@@ -12,6 +12,7 @@ import (
 	"tally/internal/references/keeper"
 	"tally/internal/replica"
 	"tally/internal/retention"
+	"tally/internal/voter"
 	"tally/ledger"
 	"tally/machine"
 	"tally/verify"
@@ -39,6 +40,7 @@ func (n *node) openRuns() (*keeper.Keeper, error) {
 func (n *node) holder() retention.Holder {
 	h := n.keeper.Holder()
 	if n.isVoter() {
+		h.Journal = voter.BeyondLog
 		h.Runs = func() (*references.Catalog, error) {
 			if view := n.replica.View(); view.Applied {
 				return view.Runs, nil

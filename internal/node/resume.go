@@ -86,6 +86,10 @@ func (n *node) showCertificate(ctx context.Context, request *tallyv1.TestifyRequ
 	if !request.GetArchive() && n.voter != nil {
 		report.Notarised = certified(n.notarised())
 	}
+	if request.GetHoldings() && n.voter != nil {
+		report.Holdings = n.holdings(n.voter.Status())
+		mendText(report.ProtoReflect())
+	}
 	return report, nil
 }
 

@@ -37,7 +37,7 @@ func (n *node) status() *tallyv1.NodeStatus {
 	if n.voter != nil {
 		voting := n.voter.Status()
 		s.Voter = voterStatus(voting, n.voter.Links(), n.store.Whole())
-		s.Voter.Notary, s.Voter.Recent = n.notary.status(voting), n.recentLatency()
+		s.Voter.Notary, s.Voter.Recent, s.Voter.Holdings = n.notary.status(voting), n.recentLatency(), n.holdings(voting)
 		if cores := n.cores.Load(); cores != nil {
 			s.Voter.CoresUsed, s.Voter.CoresAvailable = cores.Used, cores.Available
 		}
@@ -68,11 +68,7 @@ func (n *node) notReady() string {
 		reason = waitingFor(n.voter.Status(), n.store.Whole())
 	}
 	s := n.replica.Status()
-	reason = cmp.Or(s.Halted, reason, s.NotReady)
-	if reason == "" && n.keeper.Unbacked() && (n.keeper.KeepsArchive() || n.replica.View().Facts.ArchivePlace() != "") {
-		return "it votes, but has yet to find the entries before its log in the archive, so another voter may hold their last copy"
-	}
-	return reason
+	return cmp.Or(s.Halted, reason, s.NotReady, n.unbacked())
 }
 
 func (n *node) stale(ctx context.Context, limit time.Duration) string {

@@ -12,8 +12,10 @@ import (
 	"strings"
 	"sync"
 
+	"tally/internal/consensus/position"
 	"tally/internal/references"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -37,6 +39,8 @@ type Holder struct {
 	NeedsArchive bool
 	// Runs gives the runs of old references in a running voter's ledger, if it has any. It fails while the voter has no state.
 	Runs func() (*references.Catalog, error)
+	// Journal reads a voter's journal. It is nil on a node that has none.
+	Journal func(*store.Store) (Journal, error)
 
 	spoilt func(first uint64) // on a running node, hears of each pack that the archive does not give
 }
@@ -44,7 +48,7 @@ type Holder struct {
 // Holder answers for the keeper's node as it is now.
 func (k *Keeper) Holder() Holder {
 	use := k.archiveUse()
-	return Holder{k.log, use.Archive, use.unopened, use.Keep || k.options.Voter, nil, k.noteSpoilt}
+	return Holder{Log: k.log, Archive: use.Archive, NoArchive: use.unopened, NeedsArchive: use.Keep || k.options.Voter, spoilt: k.noteSpoilt}
 }
 
 // Copy is one run of entries in a data folder.
@@ -57,12 +61,47 @@ type Copy struct {
 	Damaged bool
 	// Unmoved says that some of its files still lie among the log's, so the folder alone does not have it.
 	Unmoved bool
+	// Lasting says that it would outlast a power cut.
+	Lasting bool
+	// Journal is what a voter holds after the end of its log.
+	Journal Journal
+}
+
+// Journal is the entries that a voter may have signed and not applied. They may have receipts. Its zero value is none.
+type Journal struct {
+	// Last is the last slot that it tells of. A log that has passed that slot has them all.
+	Last position.Position
+	// End is an index before which they lie. The log may never get so far.
+	End uint64
+}
+
+// AnyEnd is the End of a journal of which nothing more is known.
+const AnyEnd = math.MaxInt64
+
+// Wanted is what other voters must hold in the copy's place.
+func (c Copy) Wanted() Wanted {
+	return Wanted{From: c.First, Size: c.End, Root: &c.Root, Open: c.Damaged, Lasting: c.Lasting, Journal: c.Journal}
 }
 
 // Copies lists the log and all that is set aside. A quick list leaves out what was cut off for damage, which the log has copied again.
+// Nor has it the journal, which the log is about to take.
 func (h Holder) Copies(_ context.Context, quick bool) ([]Copy, error) {
+	copies, err := h.copies(quick)
+	lasting := !quick && disk.Lasts(h.Log.Options().FS, h.Log.Options().Dir)
+	for i := range copies {
+		copies[i].Lasting = lasting
+	}
+	return copies, err
+}
+
+func (h Holder) copies(quick bool) ([]Copy, error) {
+	var journal Journal
+	var unread error
+	if h.Journal != nil && !quick { // First, since its entries pass to the log.
+		journal, unread = h.Journal(h.Log)
+	}
 	// A log is noted as set aside before the start moves past it, so the start is read first.
-	live := Copy{First: h.Log.First(), End: h.Log.Size(), Damaged: h.Log.Options().ReadOnly && h.Log.Damaged()}
+	live := Copy{First: h.Log.First(), End: h.Log.Size(), Damaged: h.Log.Options().ReadOnly && h.Log.Damaged() || unread != nil, Journal: journal}
 	end, err := h.Log.Anchor(live.End)
 	if err != nil {
 		return nil, err
@@ -128,7 +167,7 @@ func (h Holder) Check(ctx context.Context, q Question) (Answer, error) {
 	if q.From > math.MaxInt64 { // No log is so long, and the sums below would wrap.
 		return Answer{}, ErrNoSuchCopy
 	}
-	e, end := Evidence{Purpose: Requested}, q.End
+	e, end := Evidence{Purpose: Requested}, max(q.End, q.Journal.End)
 	if q.Quick {
 		e.Purpose = Warning
 	}
@@ -221,6 +260,8 @@ func (h Holder) compare(ctx context.Context, q Question, anchor archive.Anchor, 
 		return []finding{{Unseen, err}}
 	}
 	switch {
+	case q.From >= q.End && !q.Damaged: // No tree of this node reaches into its journal.
+		return []finding{found(q.From, Bytes, h.Archive.ReadBackSealed(ctx, q.From, to))}
 	case q.From >= q.End: // No tree reaches this far.
 		return []finding{found(q.From, Listed, h.Archive.CheckRange(ctx, q.From, to))}
 	case q.Quick:

@@ -23,6 +23,10 @@ type Wanted struct {
 	Root *verify.Hash
 	// Open says that the node may have later entries too, so each voter reads to the end of its log.
 	Open bool
+	// Lasting says that the node's copy would outlast a power cut, so theirs must too.
+	Lasting bool
+	// Journal is what the node has after the first Size entries.
+	Journal Journal
 }
 
 // Reading asks a node to read a range from its own disk, before it counts as a copy.

@@ -9,8 +9,10 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/consensus/position"
 	"tally/internal/credentials/pki"
 	"tally/internal/retention"
+	"tally/verify"
 )
 
 // Copies is the retention service of one node. It gives that node's holder as it is now.
@@ -101,12 +103,27 @@ func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*ta
 
 // EncodeCopy gives a copy's message.
 func EncodeCopy(c retention.Copy) *tallyv1.Copy {
-	return &tallyv1.Copy{Folder: c.Folder, First: c.First, End: c.End, Root: c.Root[:], Damaged: c.Damaged, Unmoved: c.Unmoved}
+	return &tallyv1.Copy{
+		Folder: c.Folder, First: c.First, End: c.End, Root: c.Root[:], Damaged: c.Damaged, Unmoved: c.Unmoved, Lasting: c.Lasting,
+		Journal: &tallyv1.Journal{Term: uint64(c.Journal.Last.Term), Slot: uint64(c.Journal.Last.Slot), End: c.Journal.End},
+	}
 }
 
 // DecodeCopy is the reverse of EncodeCopy.
 func DecodeCopy(m *tallyv1.Copy) retention.Copy {
-	c := retention.Copy{Folder: m.GetFolder(), First: m.GetFirst(), End: m.GetEnd(), Damaged: m.GetDamaged(), Unmoved: m.GetUnmoved()}
+	c := retention.Copy{Folder: m.GetFolder(), First: m.GetFirst(), End: m.GetEnd(), Damaged: m.GetDamaged(), Unmoved: m.GetUnmoved(), Lasting: m.GetLasting()}
 	copy(c.Root[:], m.GetRoot())
+	j := m.GetJournal()
+	c.Journal = retention.Journal{Last: position.Position{Term: verify.Term(j.GetTerm()), Slot: verify.Slot(j.GetSlot())}, End: j.GetEnd()}
 	return c
 }
+
+// The parts of a voter that can fall short.
+const (
+	PartVotes   = "votes"
+	PartState   = "state"
+	PartLog     = "log"
+	PartJournal = "journal"
+	PartRuns    = "runs"
+	PartRoots   = "roots"
+)

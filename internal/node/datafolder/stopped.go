@@ -15,6 +15,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	"tally/internal/voter"
 	"tally/verify"
 )
 
@@ -37,7 +38,7 @@ func OpenStopped(settings config.Node, genesis verify.Genesis) (_ *Stopped, err 
 	if err := errors.Join(unread, noProxy); err != nil {
 		return nil, err
 	}
-	s := &Stopped{Name: own.Subject.CommonName}
+	s := &Stopped{Holder: retention.Holder{Journal: voter.BeyondLog}, Name: own.Subject.CommonName}
 	if s.Log, err = store.Open(store.Options{Dir: settings.Data, Genesis: genesis, ReadOnly: true}); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,9 @@ import (
 	"tally/internal/retention"
 	"tally/internal/state"
 	"tally/internal/storage/archive"
+	"tally/internal/storage/disk"
 	"tally/internal/storage/store"
+	"tally/internal/voter"
 	"tally/verify"
 )
 
@@ -21,17 +23,20 @@ var ErrLastCopy = errors.New("the node's log has entries that the backup lacks, 
 type oldLog struct {
 	*store.Store // nil if it cannot be opened
 	kind         retention.Kind
+	journal      retention.Journal
 }
 
 // openOld passes over a folder that cannot be read, since damage is a reason to restore.
 func (to Target) openOld() oldLog {
 	old, err := to.read(to.Data)
 	if err != nil {
-		return oldLog{nil, retention.Damaged}
-	} else if old.Damaged() {
-		return oldLog{old, retention.Damaged}
+		return oldLog{kind: retention.Damaged}
 	}
-	return oldLog{old, retention.Full}
+	journal, err := voter.BeyondLog(old)
+	if err != nil || old.Damaged() {
+		return oldLog{Store: old, kind: retention.Damaged}
+	}
+	return oldLog{old, retention.Full, journal}
 }
 
 func (old oldLog) close() {
@@ -121,7 +126,7 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	if from >= last {
 		return nil
 	}
-	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Size: size, Root: root, Open: last > size})
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Size: size, Root: root, Open: last > size, Lasting: disk.Lasts(to.FS, to.Data)})
 	if err != nil {
 		return err
 	}
@@ -139,6 +144,32 @@ func (to Target) checkEnd(ctx context.Context, dir string, m Manifest) error {
 	}
 	if retention.Decide(e) == retention.Keep {
 		return fmt.Errorf("%w, so nothing was changed: two voters do not hold those from index %d up to %d, and the archive does not give them: %w", ErrLastCopy, first, end, err)
+	}
+	return nil
+}
+
+// checkJournal lets a backup take the place of the entries that a voter has signed and not applied. A damaged log is kept, with its journal.
+func (to Target) checkJournal(ctx context.Context, dir string, m Manifest) error {
+	if to.RiskLoss || to.HeldFrom == nil {
+		return nil
+	}
+	old := to.openOld()
+	defer old.close()
+	if old.Store == nil || old.journal.End <= max(old.Size(), m.Size) {
+		return nil
+	}
+	from := max(old.Size(), m.Size)
+	votersFrom, err := to.HeldFrom(ctx, to.newestMembership(dir, to.Data), retention.Wanted{From: from, Journal: old.journal, Lasting: disk.Lasts(to.FS, to.Data)})
+	if err != nil || votersFrom <= from {
+		return err
+	}
+	places, err := to.archivePlaces(dir, m)
+	if err != nil {
+		return err
+	}
+	e, end := retention.Evidence{Purpose: retention.Requested}, min(votersFrom, old.journal.End)
+	if e.Archive, err = to.match(ctx, places, end, end, func(a *archive.Archive) error { return a.ReadBackSealed(ctx, from, end) }); retention.Decide(e) == retention.Keep {
+		return fmt.Errorf("%w, so nothing was changed: its journal may have those from index %d up to %d, which two voters do not hold, and the archive does not give: %w", ErrLastCopy, from, end, err)
 	}
 	return nil
 }

@@ -10,7 +10,7 @@ import (
 	"tally/verify"
 )
 
-// checkOtherVoters allows a voter's log to be deleted only while two other seats vote, since they then hold all that was saved.
+// checkOtherVoters allows a voter's log to be deleted only while the two other seats could carry the log.
 func (a *app) checkOtherVoters(ctx context.Context, node config.Node, membership verify.Membership) error {
 	party, err := node.Load()
 	if err != nil {

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -29,40 +27,6 @@ func (first syncWatch) check(voters ...Node) (failure error) {
 		}
 	}
 	return failure
-}
-
-// AwaitOthersVoting waits until the two seats that a stopped voter does not hold are ready, and have signed a certificate since the call.
-// It takes the role of a voter or a watcher.
-func (o *Operator) AwaitOthersVoting(ctx context.Context, membership verify.Membership, voter string) error {
-	var first *verify.Certificate
-	return Await(ctx, func() error {
-		var failures []error
-		var newest Witness
-		for _, seat := range membership.Seats {
-			if seat.Identity == voter {
-				continue
-			}
-			w := Witness{Address: seat.Address}
-			if w.Err = o.probe(ctx, seat.Address, Ready, seat.Identity); w.Err == nil {
-				o.askWitness(ctx, &w, nil, false)
-			}
-			if w.Err != nil {
-				failures = append(failures, w.Err)
-			} else if w.Certificate != nil && (newest.Certificate == nil || w.Certificate.After(newest.Certificate.Tail)) {
-				newest = w
-			}
-		}
-		if _, seated := membership.SeatOf(voter); len(failures) > 1 || seated && len(failures) > 0 {
-			return errors.Join(failures...)
-		}
-		if first == nil {
-			first = newest.Certificate
-		}
-		if first == nil || !newest.signedSince(*first, voter) {
-			return fmt.Errorf("%w: the other two voters have signed nothing since this command began", ErrUnreachable)
-		}
-		return nil
-	})
 }
 
 // signedSince reports whether the witness's certificate is later than another, and bears no signature of one voter.

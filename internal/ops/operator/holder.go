@@ -11,10 +11,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tally/internal/api/admin"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/api/gen/tallyv1/tallyv1connect"
+	"tally/internal/consensus/position"
 	"tally/internal/retention"
+	"tally/internal/storage/archive/bucket"
 	"tally/verify"
 )
 
@@ -70,29 +71,23 @@ type heldLog struct {
 func (o *Operator) heldBy(ctx context.Context, seat verify.Seat, without string, want retention.Wanted) (none heldLog, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
 	defer cancel()
-	known, err := verify.NewHistory(o.genesis)
-	if err != nil {
-		return none, err
-	}
-	client := &witness{http: o.http}
-	response, err := service(client, seat.Address).Testify(ctx, &tallyv1.TestifyRequest{KnownEpoch: uint64(known.Membership().Epoch)})
-	if err != nil {
-		return none, explain(seat.Address, err)
-	}
-	name := client.peer.Name
-	if response.FirstIndex == nil || len(response.GetCertificate()) == 0 { // Only a voter says where its log starts.
-		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, or has lost or damaged part of its log", name, seat.Address)
-	}
-	certificate, history, err := admin.CheckCertificateReport(response, known)
+	t, err := o.askVoter(ctx, seat.Address)
+	name := t.name
 	switch {
 	case err != nil:
-		return none, fmt.Errorf("%s: %w", name, err)
-	case name == without || !holdsSeat(history, seat, name):
+		return none, err
+	case t.FirstIndex == nil || t.history == nil: // Only a voter says where its log starts.
+		return none, fmt.Errorf("%s at %s does not say which entries it holds: it is no voter, or has lost or damaged part of its log", name, seat.Address)
+	case name == without || !holdsSeat(t.history, seat, name):
 		return none, fmt.Errorf("%s answers at %s in place of %s", name, seat.Address, seat.Identity)
-	case certificate.Size < want.Size:
-		return none, fmt.Errorf("%s has %d of the %d entries", name, certificate.Size, want.Size)
+	case want.Lasting && t.GetHoldings().GetInMemory():
+		return none, finalError{fmt.Errorf("the data folder of %s %w", name, bucket.ErrInMemory)}
+	case t.certificate.Size < want.Size:
+		return none, fmt.Errorf("%s has %d of the %d entries", name, t.certificate.Size, want.Size)
+	case position.Of(t.certificate.Tail).Before(want.Journal.Last):
+		return none, fmt.Errorf("the log of %s ends at index %d, before the last votes in the journal of %s", name, t.certificate.Size, without)
 	}
-	if want.Root != nil && response.GetFirstIndex() < want.Size {
+	if want.Root != nil && t.GetFirstIndex() < want.Size {
 		proof, err := tallyv1connect.NewLogServiceClient(o.clientOf(name, seat.Address)).ProveConsistency(ctx, &tallyv1.ProveConsistencyRequest{OldSize: want.Size})
 		if err != nil {
 			return none, explain(seat.Address, err)
@@ -100,7 +95,7 @@ func (o *Operator) heldBy(ctx context.Context, seat verify.Seat, without string,
 			return none, fmt.Errorf("%s holds another history: its first %d entries are not this node's", name, want.Size)
 		}
 	}
-	return heldLog{o.holderAt(name, seat.Address), name, response.GetFirstIndex(), certificate.Size}, nil
+	return heldLog{o.holderAt(name, seat.Address), name, t.GetFirstIndex(), t.certificate.Size}, nil
 }
 
 // holdsSeat reports that a node's own history ends with it in a seat: as the voter that the caller knows there, or as one that came after.
@@ -113,7 +108,7 @@ func holdsSeat(history *verify.History, seat verify.Seat, name string) bool {
 
 // soundFrom returns the index from which the voter has just read the wanted entries, and any damage before that.
 func (h heldLog) soundFrom(ctx context.Context, want retention.Wanted, patience time.Duration) (uint64, error) {
-	q := retention.Reading{From: max(want.From, h.first), To: want.Size}
+	q := retention.Reading{From: max(want.From, h.first), To: max(want.Size, min(h.size, want.Journal.End))}
 	if want.Open {
 		q.To = h.size
 	}

@@ -53,7 +53,11 @@ func (h remoteHolder) Copies(ctx context.Context, quick bool) (copies []retentio
 		return nil, h.explain(err)
 	}
 	for _, held := range response.GetCopies() {
-		copies = append(copies, admin.DecodeCopy(held))
+		c := admin.DecodeCopy(held)
+		if held.GetJournal() == nil && c.Folder == "" && !quick { // An earlier release does not say.
+			c.Journal.End = retention.AnyEnd
+		}
+		copies = append(copies, c)
 	}
 	return copies, nil
 }
@@ -62,6 +66,8 @@ func (h remoteHolder) Check(ctx context.Context, q retention.Question) (retentio
 	a, err := h.service.CheckCopy(ctx, &tallyv1.CheckCopyRequest{Copy: admin.EncodeCopy(q.Copy), From: q.From, VotersFrom: &q.VotersFrom, Quick: q.Quick})
 	if err != nil {
 		return retention.Answer{}, h.explain(err)
+	} else if next := max(a.GetNext(), q.From); a.GetDone() && !q.Damaged && next < min(q.VotersFrom, q.Journal.End) {
+		return retention.Answer{Next: min(q.VotersFrom, q.Journal.End), Why: "it runs an earlier release, which does not look in its journal; stop it, and run tally release --config on its host"}, nil
 	}
 	return retention.Answer{Verdict: retention.Verdict(a.GetVerdict()), Next: a.GetNext(), Done: a.GetDone(), Why: a.GetWhy(), GivenUp: a.GetGivenUp()}, nil
 }

@@ -73,13 +73,13 @@ func (o *Operator) Release(ctx context.Context, r Release) (Released, error) {
 		return done, err
 	}
 	// A voter goes on signing, so what it saves from now on needs the other two.
-	syncs := syncWatch{}
+	others := newCarriers()
 	err = within(ctx, r.Patience, func(ctx context.Context) error {
 		c, err := o.SurveyVoters(ctx)
 		if err != nil {
 			return unlessSilent(err)
 		}
-		if err := syncs.check(slices.DeleteFunc(c.Voters, func(n Node) bool { return n.Name == node.Name })...); err != nil {
+		if err := others.check(slices.DeleteFunc(c.Voters, func(n Node) bool { return n.Name == node.Name })); err != nil {
 			return notVoting(node.Name, err)
 		}
 		return nil
@@ -161,7 +161,7 @@ func (o *Operator) release(ctx context.Context, r Release, h holder, voters veri
 				Why: "has entries that a successor dropped, and may be the only record of them. Move it to another disk"})
 			continue
 		}
-		from, unheld := o.AwaitHolders(ctx, voters, r.Node, retention.Wanted{From: held.First, Size: held.End, Root: &held.Root, Open: held.Damaged}, r.Patience)
+		from, unheld := o.AwaitHolders(ctx, voters, r.Node, held.Wanted(), r.Patience)
 		kept, err := r.compare(ctx, h, retention.Question{Copy: held, From: held.First, VotersFrom: from})
 		if err != nil {
 			return done, fmt.Errorf("%s: %w", r.Node, err)
@@ -204,6 +204,9 @@ func (r Release) compare(ctx context.Context, h holder, q retention.Question) (*
 			return nil, err
 		case answer.Verdict == retention.Keep:
 			why := fmt.Sprintf("may have the last copy of entries from index %d up to %d, which two other voters do not hold: %s", q.From, answer.Next, answer.Why)
+			if q.From >= q.End && !q.Damaged {
+				why = fmt.Sprintf("ends at index %d, and its journal may have the last copy of later entries, which two other voters do not hold: %s", q.End, answer.Why)
+			}
 			if q.Unmoved {
 				q.Folder, why = "", fmt.Sprintf("%s; keep the whole data folder, since %s gets its last files only once the log starts at index %d", why, q.Folder, q.End)
 			}

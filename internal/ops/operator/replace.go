@@ -123,14 +123,14 @@ func (o *Operator) seat(ctx context.Context, r Replacement, first swapView) erro
 	if err := l.catchUp(ctx); err != nil {
 		return err
 	}
-	s := swapper{o: o, outgoing: first.holder.Name, syncs: syncWatch{}}
+	s := swapper{o: o, outgoing: first.holder.Name, staying: newCarriers()}
 	// The staying voters check their links, or open them, while the candidate gets its notary.
 	s.linked = o.prepareSwap(ctx, l.view.staying, l.view.request(s.outgoing))
 	if err := within(ctx, r.Patience, l.step(o.notarizeCandidate)); err != nil {
 		return fmt.Errorf("the seat has not changed hands: %w", err)
 	}
 	// It takes two looks to see a sync, and the second need not wait for a pause.
-	l.fresh = s.syncs.check(l.view.staying...) == nil
+	l.fresh = s.checkCarried(l.view) == nil
 	return within(ctx, r.Patience, l.step(s.swap))
 }
 
@@ -313,9 +313,17 @@ func (v swapView) checkStaying() error {
 type swapper struct {
 	o        *Operator
 	outgoing string
-	syncs    syncWatch
+	staying  *carriers
 	approach approach
 	linked   func() // waits for the staying voters' links to the candidate
+}
+
+// checkCarried asks no more than their votes of the staying voters if the outgoing one does not vote, since the swap then takes nothing away.
+func (s *swapper) checkCarried(v swapView) error {
+	if v.holder.State != Voting {
+		return s.staying.syncs.check(v.staying...)
+	}
+	return s.staying.check(v.staying, v.holder)
 }
 
 // swap makes one attempt. A request whose answer was lost shows as done at the next look.
@@ -330,7 +338,7 @@ func (s *swapper) swap(ctx context.Context, r Replacement, v swapView) error {
 		s.linked = nil // That voter may have missed the request.
 		return err
 	}
-	if err := s.syncs.check(v.staying...); err != nil {
+	if err := s.checkCarried(v); err != nil {
 		return fmt.Errorf("%w: refused, since the swap could lose the quorum: %w", ErrUnreachable, err)
 	}
 	if err := cmp.Or(v.caughtUp(r.stateHash), v.hasRoom()); err != nil {

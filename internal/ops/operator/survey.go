@@ -12,7 +12,6 @@ import (
 
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/net/transport"
-	"tally/internal/references"
 	"tally/internal/storage/store"
 	"tally/verify"
 )
@@ -247,10 +246,10 @@ func (c *Cluster) node(address string, a answer, answers map[string]answer) Node
 	return node
 }
 
-// AwaitSettled waits until all three voters vote and sync, every learner that is expected or found serves, and all of
+// AwaitSettled waits until any two voters could carry the log, every learner that is expected or found serves, and all of
 // them have the same revocations and CAs. If it is given the names of some nodes, it waits for no other learner.
 func (o *Operator) AwaitSettled(ctx context.Context, only ...string) error {
-	began, syncs, heard := time.Now(), syncWatch{}, answerers{}
+	began, voters, heard := time.Now(), newCarriers(), answerers{}
 	return Await(ctx, func() error {
 		waited := time.Since(began)
 		c, err := o.Survey(ctx)
@@ -260,21 +259,21 @@ func (o *Operator) AwaitSettled(ctx context.Context, only ...string) error {
 		if err := c.narrowTo(only); err != nil {
 			return err
 		}
-		signing, answering := syncs.check(c.Voters...), heard.check(c.Learners)
+		carrying, answering := voters.check(c.Voters), heard.check(c.Learners)
 		for _, node := range slices.Concat(c.Voters, c.Notaries, c.Learners) {
 			if node.Detail != "" {
 				return fmt.Errorf("%s is %s: %s", node.Name, node.State, node.Detail)
 			}
 		}
 		for _, a := range c.Alarms {
-			if a.Code == store.AlarmStuck || a.Code == references.AlarmMissing {
+			if a.Code == store.AlarmStuck {
 				return fmt.Errorf("%s: %s", a.Node, a.Detail)
 			}
 		}
 		if len(c.LackTrust) > 0 {
 			return errors.New("these nodes' revocations or CAs differ from the newest: " + someOf(c.LackTrust))
 		}
-		if err := cmp.Or(signing, answering, c.checkReports(waited)); err != nil {
+		if err := cmp.Or(carrying, answering, c.checkReports(waited)); err != nil {
 			return err
 		}
 		return o.checkLastCopies(ctx, c.Voters)

@@ -49,7 +49,7 @@ func (k *Keeper) raiseAlarms(ctx context.Context, c *references.Catalog) {
 		}
 	}
 	now := k.cfg.View().Time
-	set(references.AlarmMissing, k.missing(c),
+	set(references.AlarmMissing, k.missing(c, time.Since(k.began) < time.Second/2),
 		`It gets them from the other voters or the archive by itself. If none has a sound copy, follow "Rebuild a run" in docs/references.md.`)
 	set("run_damaged", k.damage.within(memorable), "This voter replaces the run by itself. Check its disk and its memory.")
 	set("runs_unsaved", errors.Join(k.unwritten.within(ongoing), k.unarchived.within(ongoing)), "Free space on the data disk, or mend the archive. The voter keeps trying.")
@@ -60,7 +60,16 @@ func (k *Keeper) raiseAlarms(ctx context.Context, c *references.Catalog) {
 	}
 }
 
-func (k *Keeper) missing(c *references.Catalog) error {
+// Shortfall says why this voter cannot search all the runs that have left its memory.
+func (k *Keeper) Shortfall() error {
+	if c := k.cfg.View().Runs; c != nil {
+		return k.missing(c, false)
+	}
+	return nil
+}
+
+// missing excuses the files that a voter which is starting has yet to read.
+func (k *Keeper) missing(c *references.Catalog, starting bool) error {
 	lacked := 0
 	for _, run := range c.Runs[:c.Resident-c.First] {
 		if !k.folder.Has(runs.IDOf(run)) {
@@ -68,7 +77,7 @@ func (k *Keeper) missing(c *references.Catalog) error {
 		}
 	}
 	if lacked == 0 {
-		if k.folder.Next(c.First) >= c.Resident || time.Since(k.began) < time.Second/2 {
+		if k.folder.Next(c.First) >= c.Resident || starting {
 			return nil
 		}
 		return errors.Join(errors.New("this voter cannot search all its runs of references yet, and takes no command that they might bear on"), k.unindexed.within(ongoing))

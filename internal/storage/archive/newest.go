@@ -33,3 +33,14 @@ func (a *Archive) NewestPast(ctx context.Context, passOver func(size uint64, s S
 	}
 	return Sealed{}, nil
 }
+
+// ReadBackSealed is ReadBack for a reader whose own trees do not reach so far. It goes by the newest seal.
+func (a *Archive) ReadBackSealed(ctx context.Context, from, to uint64) error {
+	sealed, err := a.Newest(ctx)
+	if err != nil {
+		return err
+	} else if sealed.Anchor.Size() < to {
+		return fmt.Errorf("the archive is sealed only up to index %d", sealed.Anchor.Size())
+	}
+	return a.ReadBack(ctx, sealed.Anchor, from, to)
+}

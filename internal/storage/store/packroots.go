@@ -2,8 +2,10 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"tally/internal/base/wait"
@@ -115,10 +117,28 @@ func (s *Store) saveRoots(v *view, end uint64) error {
 	if err == nil {
 		err = s.rootFiles().Write(first, packs)
 	}
-	if disk.IsFull(err) {
+	if err == nil {
+		s.rooted.packs.CompareAndSwap(first, end/archive.PackSize)
+	} else if disk.IsFull(err) {
 		return nil
 	}
 	return err
+}
+
+// rooted is how far a voter has come with the roots of the packs before its log.
+type rooted struct {
+	packs atomic.Uint64                 // it has looked for those of so many
+	hole  atomic.Pointer[roots.Subtree] // the first that no source has given, or nil
+}
+
+// RootsShortfall says which roots of the packs before its log a voter lacks, and whether it has asked every source for them.
+func (s *Store) RootsShortfall() (sought bool, _ error) {
+	if first := s.First(); s.rooted.packs.Load() < first/archive.PackSize {
+		return false, errors.New("it has yet to check or copy the roots that prove the archive's packs")
+	} else if hole := s.rooted.hole.Load(); hole != nil {
+		return true, fmt.Errorf("it lacks the roots that prove %v", hole)
+	}
+	return false, nil
 }
 
 // keepRoots fills in a voter's roots of all packs before its log, for as long as the store is open.
@@ -132,7 +152,8 @@ func (s *Store) keepRoots() {
 			filler, filled, scrubAt = roots.Filler{Files: s.rootFiles()}, 0, now.Add(rootsScrub)
 		}
 		// Holes have the peers and the archive asked again, so while there are any, a prune alone starts no pass.
-		if retrying := !retryAt.IsZero(); retrying && now.Before(retryAt) || !retrying && first == filled {
+		jumped := first != filled && s.rooted.packs.Load() < first/archive.PackSize
+		if retrying := !retryAt.IsZero(); retrying && now.Before(retryAt) && !jumped || !retrying && first == filled {
 			continue
 		}
 		holes, err := s.fillRoots(&filler)
@@ -153,5 +174,17 @@ func (s *Store) fillRoots(filler *roots.Filler) (holes []roots.Subtree, _ error)
 		sources = append(sources, a.Roots)
 	}
 	base := s.view.Load().base
-	return filler.Fill(s.fetching, base.Entries, base.Results, sources)
+	holes, err := filler.Fill(s.fetching, base.Entries, base.Results, sources)
+	if err != nil {
+		return nil, err
+	}
+	var hole *roots.Subtree
+	if len(holes) > 0 {
+		hole = &holes[0]
+	}
+	s.rooted.hole.Store(hole)
+	if had := s.rooted.packs.Load(); had < base.Size()/archive.PackSize { // A prune may have gone further.
+		s.rooted.packs.Store(base.Size() / archive.PackSize)
+	}
+	return holes, nil
 }

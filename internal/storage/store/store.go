@@ -147,6 +147,7 @@ type openFolder struct {
 	backing        backing
 	falsePacks     falsePacks
 	voters         atomic.Pointer[func() []roots.Source]
+	rooted         rooted
 	peers          atomic.Pointer[func() []fragments.Peer]
 	fragments      *fragments.Finder
 	readingSkipped sync.Mutex // Readers open one skipped log at a time.

@@ -873,7 +873,9 @@ type TestifyRequest struct {
 	// The newest epoch that the caller has verified.
 	KnownEpoch uint64 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// Asks for the newest certificate in the node's archive instead.
-	Archive       bool `protobuf:"varint,2,opt,name=archive,proto3" json:"archive,omitempty"`
+	Archive bool `protobuf:"varint,2,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Asks a voter for its holdings too.
+	Holdings      bool `protobuf:"varint,3,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -922,6 +924,13 @@ func (x *TestifyRequest) GetArchive() bool {
 	return false
 }
 
+func (x *TestifyRequest) GetHoldings() bool {
+	if x != nil {
+		return x.Holdings
+	}
+	return false
+}
+
 type TestifyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if there is none yet.
@@ -933,7 +942,9 @@ type TestifyResponse struct {
 	// The first entry on a voter's disk. Earlier builds do not say, nor does a voter that lacks files of its log.
 	FirstIndex *uint64 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3,oneof" json:"first_index,omitempty"`
 	// From a voter: the newest certificate that a notary has shown it, which the handovers need not reach.
-	Notarised     []byte `protobuf:"bytes,5,opt,name=notarised,proto3" json:"notarised,omitempty"`
+	Notarised []byte `protobuf:"bytes,5,opt,name=notarised,proto3" json:"notarised,omitempty"`
+	// From a voter that was asked. Earlier builds do not say.
+	Holdings      *Holdings `protobuf:"bytes,6,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -999,6 +1010,13 @@ func (x *TestifyResponse) GetFirstIndex() uint64 {
 func (x *TestifyResponse) GetNotarised() []byte {
 	if x != nil {
 		return x.Notarised
+	}
+	return nil
+}
+
+func (x *TestifyResponse) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
 	}
 	return nil
 }
@@ -1572,7 +1590,7 @@ var File_tally_v1_admin_proto protoreflect.FileDescriptor
 
 const file_tally_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x14tally/v1/admin.proto\x12\btally.v1\x1a\x15tally/v1/status.proto\"\x12\n" +
+	"\x14tally/v1/admin.proto\x12\btally.v1\x1a\x15tally/v1/status.proto\x1a\x1btally/v1/status_voter.proto\"\x12\n" +
 	"\x10GetStatusRequest\"=\n" +
 	"\x11GetStatusResponse\x12(\n" +
 	"\x04node\x18\x01 \x01(\v2\x14.tally.v1.NodeStatusR\x04node\"\x85\x01\n" +
@@ -1609,18 +1627,20 @@ const file_tally_v1_admin_proto_rawDesc = "" +
 	"\x12WarnNotaryResponse\"\x13\n" +
 	"\x11FindNotaryRequest\"6\n" +
 	"\x12FindNotaryResponse\x12 \n" +
-	"\vappointment\x18\x01 \x01(\fR\vappointment\"K\n" +
+	"\vappointment\x18\x01 \x01(\fR\vappointment\"g\n" +
 	"\x0eTestifyRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x18\n" +
-	"\aarchive\x18\x02 \x01(\bR\aarchive\"\xd5\x01\n" +
+	"\aarchive\x18\x02 \x01(\bR\aarchive\x12\x1a\n" +
+	"\bholdings\x18\x03 \x01(\bR\bholdings\"\x85\x02\n" +
 	"\x0fTestifyResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x1c\n" +
 	"\thandovers\x18\x02 \x03(\fR\thandovers\x12 \n" +
 	"\tcopied_ms\x18\x03 \x01(\x03H\x00R\bcopiedMs\x88\x01\x01\x12$\n" +
 	"\vfirst_index\x18\x04 \x01(\x04H\x01R\n" +
 	"firstIndex\x88\x01\x01\x12\x1c\n" +
-	"\tnotarised\x18\x05 \x01(\fR\tnotarisedB\f\n" +
+	"\tnotarised\x18\x05 \x01(\fR\tnotarised\x12.\n" +
+	"\bholdings\x18\x06 \x01(\v2\x12.tally.v1.HoldingsR\bholdingsB\f\n" +
 	"\n" +
 	"_copied_msB\x0e\n" +
 	"\f_first_index\"H\n" +
@@ -1731,48 +1751,50 @@ var file_tally_v1_admin_proto_goTypes = []any{
 	(*ResumeRequest)(nil),         // 28: tally.v1.ResumeRequest
 	(*ResumeResponse)(nil),        // 29: tally.v1.ResumeResponse
 	(*NodeStatus)(nil),            // 30: tally.v1.NodeStatus
+	(*Holdings)(nil),              // 31: tally.v1.Holdings
 }
 var file_tally_v1_admin_proto_depIdxs = []int32{
 	30, // 0: tally.v1.GetStatusResponse.node:type_name -> tally.v1.NodeStatus
 	3,  // 1: tally.v1.PrepareSwapRequest.swap:type_name -> tally.v1.SwapRequest
-	20, // 2: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
-	25, // 3: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
-	20, // 4: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
-	20, // 5: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
-	0,  // 6: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
-	1,  // 7: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
-	3,  // 8: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
-	4,  // 9: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
-	7,  // 10: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
-	9,  // 11: tally.v1.AdminService.AppointNotary:input_type -> tally.v1.AppointNotaryRequest
-	17, // 12: tally.v1.AdminService.FindNotary:input_type -> tally.v1.FindNotaryRequest
-	11, // 13: tally.v1.AdminService.AnswerNotary:input_type -> tally.v1.AnswerNotaryRequest
-	13, // 14: tally.v1.AdminService.ExcuseNotary:input_type -> tally.v1.ExcuseNotaryRequest
-	15, // 15: tally.v1.AdminService.WarnNotary:input_type -> tally.v1.WarnNotaryRequest
-	19, // 16: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
-	21, // 17: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
-	23, // 18: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
-	26, // 19: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
-	28, // 20: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
-	2,  // 21: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
-	6,  // 22: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
-	5,  // 23: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
-	8,  // 24: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
-	10, // 25: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
-	18, // 26: tally.v1.AdminService.FindNotary:output_type -> tally.v1.FindNotaryResponse
-	12, // 27: tally.v1.AdminService.AnswerNotary:output_type -> tally.v1.AnswerNotaryResponse
-	14, // 28: tally.v1.AdminService.ExcuseNotary:output_type -> tally.v1.ExcuseNotaryResponse
-	16, // 29: tally.v1.AdminService.WarnNotary:output_type -> tally.v1.WarnNotaryResponse
-	20, // 30: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
-	22, // 31: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
-	24, // 32: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
-	27, // 33: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
-	29, // 34: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
-	21, // [21:35] is the sub-list for method output_type
-	7,  // [7:21] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	31, // 2: tally.v1.TestifyResponse.holdings:type_name -> tally.v1.Holdings
+	20, // 3: tally.v1.DeposeRequest.testimony:type_name -> tally.v1.TestifyResponse
+	25, // 4: tally.v1.ListCallersResponse.callers:type_name -> tally.v1.Caller
+	20, // 5: tally.v1.ListCallersResponse.kept:type_name -> tally.v1.TestifyResponse
+	20, // 6: tally.v1.Caller.testimony:type_name -> tally.v1.TestifyResponse
+	0,  // 7: tally.v1.ExamineResponse.findings:type_name -> tally.v1.Finding
+	1,  // 8: tally.v1.AdminService.GetStatus:input_type -> tally.v1.GetStatusRequest
+	3,  // 9: tally.v1.AdminService.Swap:input_type -> tally.v1.SwapRequest
+	4,  // 10: tally.v1.AdminService.PrepareSwap:input_type -> tally.v1.PrepareSwapRequest
+	7,  // 11: tally.v1.AdminService.Move:input_type -> tally.v1.MoveRequest
+	9,  // 12: tally.v1.AdminService.AppointNotary:input_type -> tally.v1.AppointNotaryRequest
+	17, // 13: tally.v1.AdminService.FindNotary:input_type -> tally.v1.FindNotaryRequest
+	11, // 14: tally.v1.AdminService.AnswerNotary:input_type -> tally.v1.AnswerNotaryRequest
+	13, // 15: tally.v1.AdminService.ExcuseNotary:input_type -> tally.v1.ExcuseNotaryRequest
+	15, // 16: tally.v1.AdminService.WarnNotary:input_type -> tally.v1.WarnNotaryRequest
+	19, // 17: tally.v1.AdminService.Testify:input_type -> tally.v1.TestifyRequest
+	21, // 18: tally.v1.AdminService.Depose:input_type -> tally.v1.DeposeRequest
+	23, // 19: tally.v1.AdminService.ListCallers:input_type -> tally.v1.ListCallersRequest
+	26, // 20: tally.v1.AdminService.Examine:input_type -> tally.v1.ExamineRequest
+	28, // 21: tally.v1.AdminService.Resume:input_type -> tally.v1.ResumeRequest
+	2,  // 22: tally.v1.AdminService.GetStatus:output_type -> tally.v1.GetStatusResponse
+	6,  // 23: tally.v1.AdminService.Swap:output_type -> tally.v1.SwapResponse
+	5,  // 24: tally.v1.AdminService.PrepareSwap:output_type -> tally.v1.PrepareSwapResponse
+	8,  // 25: tally.v1.AdminService.Move:output_type -> tally.v1.MoveResponse
+	10, // 26: tally.v1.AdminService.AppointNotary:output_type -> tally.v1.AppointNotaryResponse
+	18, // 27: tally.v1.AdminService.FindNotary:output_type -> tally.v1.FindNotaryResponse
+	12, // 28: tally.v1.AdminService.AnswerNotary:output_type -> tally.v1.AnswerNotaryResponse
+	14, // 29: tally.v1.AdminService.ExcuseNotary:output_type -> tally.v1.ExcuseNotaryResponse
+	16, // 30: tally.v1.AdminService.WarnNotary:output_type -> tally.v1.WarnNotaryResponse
+	20, // 31: tally.v1.AdminService.Testify:output_type -> tally.v1.TestifyResponse
+	22, // 32: tally.v1.AdminService.Depose:output_type -> tally.v1.DeposeResponse
+	24, // 33: tally.v1.AdminService.ListCallers:output_type -> tally.v1.ListCallersResponse
+	27, // 34: tally.v1.AdminService.Examine:output_type -> tally.v1.ExamineResponse
+	29, // 35: tally.v1.AdminService.Resume:output_type -> tally.v1.ResumeResponse
+	22, // [22:36] is the sub-list for method output_type
+	8,  // [8:22] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_admin_proto_init() }
@@ -1781,6 +1803,7 @@ func file_tally_v1_admin_proto_init() {
 		return
 	}
 	file_tally_v1_status_proto_init()
+	file_tally_v1_status_voter_proto_init()
 	file_tally_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -85,7 +85,11 @@ type Copy struct {
 	// It may go on past that end, where nothing can be compared.
 	Damaged bool `protobuf:"varint,5,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Some of its files still lie among the log's, so the folder alone does not have it.
-	Unmoved       bool `protobuf:"varint,6,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
+	Unmoved bool `protobuf:"varint,6,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
+	// What a voter's journal may hold after the log's end. Earlier builds do not say.
+	Journal *Journal `protobuf:"bytes,7,opt,name=journal,proto3" json:"journal,omitempty"`
+	// It would outlast a power cut, so no copy in memory stands in for it.
+	Lasting       bool `protobuf:"varint,8,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +166,83 @@ func (x *Copy) GetUnmoved() bool {
 	return false
 }
 
+func (x *Copy) GetJournal() *Journal {
+	if x != nil {
+		return x.Journal
+	}
+	return nil
+}
+
+func (x *Copy) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
+// Journal is all zeros if it holds nothing after the log's end.
+type Journal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last slot that it tells of.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Slot uint64 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	// All its entries lie before this index.
+	End           uint64 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Journal) Reset() {
+	*x = Journal{}
+	mi := &file_tally_v1_retention_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Journal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Journal) ProtoMessage() {}
+
+func (x *Journal) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_retention_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Journal.ProtoReflect.Descriptor instead.
+func (*Journal) Descriptor() ([]byte, []int) {
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Journal) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Journal) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Journal) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type ListCopiesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leaves out what cannot be compared.
@@ -172,7 +253,7 @@ type ListCopiesRequest struct {
 
 func (x *ListCopiesRequest) Reset() {
 	*x = ListCopiesRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[1]
+	mi := &file_tally_v1_retention_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +265,7 @@ func (x *ListCopiesRequest) String() string {
 func (*ListCopiesRequest) ProtoMessage() {}
 
 func (x *ListCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[1]
+	mi := &file_tally_v1_retention_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +278,7 @@ func (x *ListCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesRequest.ProtoReflect.Descriptor instead.
 func (*ListCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListCopiesRequest) GetQuick() bool {
@@ -216,7 +297,7 @@ type ListCopiesResponse struct {
 
 func (x *ListCopiesResponse) Reset() {
 	*x = ListCopiesResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[2]
+	mi := &file_tally_v1_retention_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +309,7 @@ func (x *ListCopiesResponse) String() string {
 func (*ListCopiesResponse) ProtoMessage() {}
 
 func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[2]
+	mi := &file_tally_v1_retention_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +322,7 @@ func (x *ListCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCopiesResponse.ProtoReflect.Descriptor instead.
 func (*ListCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListCopiesResponse) GetCopies() []*Copy {
@@ -265,7 +346,7 @@ type CheckCopyRequest struct {
 
 func (x *CheckCopyRequest) Reset() {
 	*x = CheckCopyRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[3]
+	mi := &file_tally_v1_retention_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +358,7 @@ func (x *CheckCopyRequest) String() string {
 func (*CheckCopyRequest) ProtoMessage() {}
 
 func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[3]
+	mi := &file_tally_v1_retention_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +371,7 @@ func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyRequest.ProtoReflect.Descriptor instead.
 func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckCopyRequest) GetCopy() *Copy {
@@ -338,7 +419,7 @@ type CheckCopyResponse struct {
 
 func (x *CheckCopyResponse) Reset() {
 	*x = CheckCopyResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[4]
+	mi := &file_tally_v1_retention_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +431,7 @@ func (x *CheckCopyResponse) String() string {
 func (*CheckCopyResponse) ProtoMessage() {}
 
 func (x *CheckCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[4]
+	mi := &file_tally_v1_retention_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +444,7 @@ func (x *CheckCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyResponse.ProtoReflect.Descriptor instead.
 func (*CheckCopyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckCopyResponse) GetVerdict() CopyVerdict {
@@ -417,7 +498,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[5]
+	mi := &file_tally_v1_retention_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +510,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[5]
+	mi := &file_tally_v1_retention_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +523,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{5}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadCopyRequest) GetFrom() uint64 {
@@ -496,7 +577,7 @@ type ReadCopyResponse struct {
 
 func (x *ReadCopyResponse) Reset() {
 	*x = ReadCopyResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[6]
+	mi := &file_tally_v1_retention_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +589,7 @@ func (x *ReadCopyResponse) String() string {
 func (*ReadCopyResponse) ProtoMessage() {}
 
 func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[6]
+	mi := &file_tally_v1_retention_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +602,7 @@ func (x *ReadCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyResponse.ProtoReflect.Descriptor instead.
 func (*ReadCopyResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadCopyResponse) GetNext() uint64 {
@@ -560,7 +641,7 @@ type GetVolumeRequest struct {
 
 func (x *GetVolumeRequest) Reset() {
 	*x = GetVolumeRequest{}
-	mi := &file_tally_v1_retention_proto_msgTypes[7]
+	mi := &file_tally_v1_retention_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +653,7 @@ func (x *GetVolumeRequest) String() string {
 func (*GetVolumeRequest) ProtoMessage() {}
 
 func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[7]
+	mi := &file_tally_v1_retention_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +666,7 @@ func (x *GetVolumeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeRequest.ProtoReflect.Descriptor instead.
 func (*GetVolumeRequest) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{7}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{8}
 }
 
 type GetVolumeResponse struct {
@@ -608,7 +689,7 @@ type GetVolumeResponse struct {
 
 func (x *GetVolumeResponse) Reset() {
 	*x = GetVolumeResponse{}
-	mi := &file_tally_v1_retention_proto_msgTypes[8]
+	mi := &file_tally_v1_retention_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +701,7 @@ func (x *GetVolumeResponse) String() string {
 func (*GetVolumeResponse) ProtoMessage() {}
 
 func (x *GetVolumeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[8]
+	mi := &file_tally_v1_retention_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +714,7 @@ func (x *GetVolumeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVolumeResponse.ProtoReflect.Descriptor instead.
 func (*GetVolumeResponse) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{8}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetVolumeResponse) GetArchived() bool {
@@ -689,7 +770,7 @@ type ReadCopyResponse_Gap struct {
 
 func (x *ReadCopyResponse_Gap) Reset() {
 	*x = ReadCopyResponse_Gap{}
-	mi := &file_tally_v1_retention_proto_msgTypes[9]
+	mi := &file_tally_v1_retention_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +782,7 @@ func (x *ReadCopyResponse_Gap) String() string {
 func (*ReadCopyResponse_Gap) ProtoMessage() {}
 
 func (x *ReadCopyResponse_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_retention_proto_msgTypes[9]
+	mi := &file_tally_v1_retention_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +795,7 @@ func (x *ReadCopyResponse_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyResponse_Gap.ProtoReflect.Descriptor instead.
 func (*ReadCopyResponse_Gap) Descriptor() ([]byte, []int) {
-	return file_tally_v1_retention_proto_rawDescGZIP(), []int{6, 0}
+	return file_tally_v1_retention_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *ReadCopyResponse_Gap) GetFirst() uint64 {
@@ -735,14 +816,20 @@ var File_tally_v1_retention_proto protoreflect.FileDescriptor
 
 const file_tally_v1_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x18tally/v1/retention.proto\x12\btally.v1\"\x8e\x01\n" +
+	"\x18tally/v1/retention.proto\x12\btally.v1\"\xd5\x01\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x18\n" +
 	"\adamaged\x18\x05 \x01(\bR\adamaged\x12\x18\n" +
-	"\aunmoved\x18\x06 \x01(\bR\aunmoved\")\n" +
+	"\aunmoved\x18\x06 \x01(\bR\aunmoved\x12+\n" +
+	"\ajournal\x18\a \x01(\v2\x11.tally.v1.JournalR\ajournal\x12\x18\n" +
+	"\alasting\x18\b \x01(\bR\alasting\"C\n" +
+	"\aJournal\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\x04R\x04slot\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\x04R\x03end\")\n" +
 	"\x11ListCopiesRequest\x12\x14\n" +
 	"\x05quick\x18\x01 \x01(\bR\x05quick\"<\n" +
 	"\x12ListCopiesResponse\x12&\n" +
@@ -807,38 +894,40 @@ func file_tally_v1_retention_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_retention_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tally_v1_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tally_v1_retention_proto_goTypes = []any{
 	(CopyVerdict)(0),             // 0: tally.v1.CopyVerdict
 	(*Copy)(nil),                 // 1: tally.v1.Copy
-	(*ListCopiesRequest)(nil),    // 2: tally.v1.ListCopiesRequest
-	(*ListCopiesResponse)(nil),   // 3: tally.v1.ListCopiesResponse
-	(*CheckCopyRequest)(nil),     // 4: tally.v1.CheckCopyRequest
-	(*CheckCopyResponse)(nil),    // 5: tally.v1.CheckCopyResponse
-	(*ReadCopyRequest)(nil),      // 6: tally.v1.ReadCopyRequest
-	(*ReadCopyResponse)(nil),     // 7: tally.v1.ReadCopyResponse
-	(*GetVolumeRequest)(nil),     // 8: tally.v1.GetVolumeRequest
-	(*GetVolumeResponse)(nil),    // 9: tally.v1.GetVolumeResponse
-	(*ReadCopyResponse_Gap)(nil), // 10: tally.v1.ReadCopyResponse.Gap
+	(*Journal)(nil),              // 2: tally.v1.Journal
+	(*ListCopiesRequest)(nil),    // 3: tally.v1.ListCopiesRequest
+	(*ListCopiesResponse)(nil),   // 4: tally.v1.ListCopiesResponse
+	(*CheckCopyRequest)(nil),     // 5: tally.v1.CheckCopyRequest
+	(*CheckCopyResponse)(nil),    // 6: tally.v1.CheckCopyResponse
+	(*ReadCopyRequest)(nil),      // 7: tally.v1.ReadCopyRequest
+	(*ReadCopyResponse)(nil),     // 8: tally.v1.ReadCopyResponse
+	(*GetVolumeRequest)(nil),     // 9: tally.v1.GetVolumeRequest
+	(*GetVolumeResponse)(nil),    // 10: tally.v1.GetVolumeResponse
+	(*ReadCopyResponse_Gap)(nil), // 11: tally.v1.ReadCopyResponse.Gap
 }
 var file_tally_v1_retention_proto_depIdxs = []int32{
-	1,  // 0: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
-	1,  // 1: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
-	0,  // 2: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
-	10, // 3: tally.v1.ReadCopyResponse.lacks:type_name -> tally.v1.ReadCopyResponse.Gap
-	2,  // 4: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
-	4,  // 5: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
-	6,  // 6: tally.v1.RetentionService.ReadCopy:input_type -> tally.v1.ReadCopyRequest
-	8,  // 7: tally.v1.RetentionService.GetVolume:input_type -> tally.v1.GetVolumeRequest
-	3,  // 8: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
-	5,  // 9: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
-	7,  // 10: tally.v1.RetentionService.ReadCopy:output_type -> tally.v1.ReadCopyResponse
-	9,  // 11: tally.v1.RetentionService.GetVolume:output_type -> tally.v1.GetVolumeResponse
-	8,  // [8:12] is the sub-list for method output_type
-	4,  // [4:8] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	2,  // 0: tally.v1.Copy.journal:type_name -> tally.v1.Journal
+	1,  // 1: tally.v1.ListCopiesResponse.copies:type_name -> tally.v1.Copy
+	1,  // 2: tally.v1.CheckCopyRequest.copy:type_name -> tally.v1.Copy
+	0,  // 3: tally.v1.CheckCopyResponse.verdict:type_name -> tally.v1.CopyVerdict
+	11, // 4: tally.v1.ReadCopyResponse.lacks:type_name -> tally.v1.ReadCopyResponse.Gap
+	3,  // 5: tally.v1.RetentionService.ListCopies:input_type -> tally.v1.ListCopiesRequest
+	5,  // 6: tally.v1.RetentionService.CheckCopy:input_type -> tally.v1.CheckCopyRequest
+	7,  // 7: tally.v1.RetentionService.ReadCopy:input_type -> tally.v1.ReadCopyRequest
+	9,  // 8: tally.v1.RetentionService.GetVolume:input_type -> tally.v1.GetVolumeRequest
+	4,  // 9: tally.v1.RetentionService.ListCopies:output_type -> tally.v1.ListCopiesResponse
+	6,  // 10: tally.v1.RetentionService.CheckCopy:output_type -> tally.v1.CheckCopyResponse
+	8,  // 11: tally.v1.RetentionService.ReadCopy:output_type -> tally.v1.ReadCopyResponse
+	10, // 12: tally.v1.RetentionService.GetVolume:output_type -> tally.v1.GetVolumeResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_retention_proto_init() }
@@ -846,14 +935,14 @@ func file_tally_v1_retention_proto_init() {
 	if File_tally_v1_retention_proto != nil {
 		return
 	}
-	file_tally_v1_retention_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tally_v1_retention_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_retention_proto_rawDesc), len(file_tally_v1_retention_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

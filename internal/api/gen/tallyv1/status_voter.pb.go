@@ -123,8 +123,10 @@ type VoterStatus struct {
 	CoresUsed float64 `protobuf:"fixed64,43,opt,name=cores_used,json=coresUsed,proto3" json:"cores_used,omitempty"`
 	// The cores that it could use, after its limits and the share that a virtual machine's host withholds.
 	CoresAvailable float64 `protobuf:"fixed64,44,opt,name=cores_available,json=coresAvailable,proto3" json:"cores_available,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Earlier builds do not say.
+	Holdings      *Holdings `protobuf:"bytes,45,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterStatus) Reset() {
@@ -318,6 +320,140 @@ func (x *VoterStatus) GetCoresAvailable() float64 {
 	return 0
 }
 
+func (x *VoterStatus) GetHoldings() *Holdings {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
+}
+
+// Holdings says whether a voter could carry the log with just one other.
+type Holdings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why it could not. It may be ready for traffic all the same.
+	Shortfalls []*Shortfall `protobuf:"bytes,1,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	// How many entries it knows to be certified. Those past its verified index are only in its journal.
+	CertifiedSize uint64 `protobuf:"varint,2,opt,name=certified_size,json=certifiedSize,proto3" json:"certified_size,omitempty"`
+	// Its data folder would not outlast a power cut.
+	InMemory      bool `protobuf:"varint,3,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holdings) Reset() {
+	*x = Holdings{}
+	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holdings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holdings) ProtoMessage() {}
+
+func (x *Holdings) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
+func (*Holdings) Descriptor() ([]byte, []int) {
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Holdings) GetShortfalls() []*Shortfall {
+	if x != nil {
+		return x.Shortfalls
+	}
+	return nil
+}
+
+func (x *Holdings) GetCertifiedSize() uint64 {
+	if x != nil {
+		return x.CertifiedSize
+	}
+	return 0
+}
+
+func (x *Holdings) GetInMemory() bool {
+	if x != nil {
+		return x.InMemory
+	}
+	return false
+}
+
+// Shortfall is what one part of a voter lacks.
+type Shortfall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of votes, state, log, journal, runs and roots.
+	Part   string `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// It has asked every source, so waiting helps only if another voter has that.
+	SoughtInVain  bool `protobuf:"varint,3,opt,name=sought_in_vain,json=soughtInVain,proto3" json:"sought_in_vain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortfall) Reset() {
+	*x = Shortfall{}
+	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortfall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortfall) ProtoMessage() {}
+
+func (x *Shortfall) ProtoReflect() protoreflect.Message {
+	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
+func (*Shortfall) Descriptor() ([]byte, []int) {
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shortfall) GetPart() string {
+	if x != nil {
+		return x.Part
+	}
+	return ""
+}
+
+func (x *Shortfall) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Shortfall) GetSoughtInVain() bool {
+	if x != nil {
+		return x.SoughtInVain
+	}
+	return false
+}
+
 // RecentLatency describes a voter's commands of the last ten seconds.
 type RecentLatency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -333,7 +469,7 @@ type RecentLatency struct {
 
 func (x *RecentLatency) Reset() {
 	*x = RecentLatency{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +481,7 @@ func (x *RecentLatency) String() string {
 func (*RecentLatency) ProtoMessage() {}
 
 func (x *RecentLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[1]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +494,7 @@ func (x *RecentLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecentLatency.ProtoReflect.Descriptor instead.
 func (*RecentLatency) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{1}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecentLatency) GetP99Ms() float64 {
@@ -401,7 +537,7 @@ type StageLatency struct {
 
 func (x *StageLatency) Reset() {
 	*x = StageLatency{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +549,7 @@ func (x *StageLatency) String() string {
 func (*StageLatency) ProtoMessage() {}
 
 func (x *StageLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[2]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +562,7 @@ func (x *StageLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageLatency.ProtoReflect.Descriptor instead.
 func (*StageLatency) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{2}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StageLatency) GetStage() string {
@@ -476,7 +612,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +624,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[3]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +637,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{3}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Link) GetSeat() string {
@@ -623,7 +759,7 @@ type Histogram struct {
 
 func (x *Histogram) Reset() {
 	*x = Histogram{}
-	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +771,7 @@ func (x *Histogram) String() string {
 func (*Histogram) ProtoMessage() {}
 
 func (x *Histogram) ProtoReflect() protoreflect.Message {
-	mi := &file_tally_v1_status_voter_proto_msgTypes[4]
+	mi := &file_tally_v1_status_voter_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +784,7 @@ func (x *Histogram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Histogram.ProtoReflect.Descriptor instead.
 func (*Histogram) Descriptor() ([]byte, []int) {
-	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{4}
+	return file_tally_v1_status_voter_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Histogram) GetBoundsMs() []float64 {
@@ -676,7 +812,7 @@ var File_tally_v1_status_voter_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"\n" +
-	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\x8f\x06\n" +
+	"\x1btally/v1/status_voter.proto\x12\btally.v1\x1a\x1ctally/v1/status_notary.proto\"\xbf\x06\n" +
 	"\vVoterStatus\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.tally.v1.VoterStateR\x05state\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -705,7 +841,18 @@ const file_tally_v1_status_voter_proto_rawDesc = "" +
 	"apply_load\x18* \x01(\x01R\tapplyLoad\x12\x1d\n" +
 	"\n" +
 	"cores_used\x18+ \x01(\x01R\tcoresUsed\x12'\n" +
-	"\x0fcores_available\x18, \x01(\x01R\x0ecoresAvailable\"\xa6\x01\n" +
+	"\x0fcores_available\x18, \x01(\x01R\x0ecoresAvailable\x12.\n" +
+	"\bholdings\x18- \x01(\v2\x12.tally.v1.HoldingsR\bholdings\"\x83\x01\n" +
+	"\bHoldings\x123\n" +
+	"\n" +
+	"shortfalls\x18\x01 \x03(\v2\x13.tally.v1.ShortfallR\n" +
+	"shortfalls\x12%\n" +
+	"\x0ecertified_size\x18\x02 \x01(\x04R\rcertifiedSize\x12\x1b\n" +
+	"\tin_memory\x18\x03 \x01(\bR\binMemory\"]\n" +
+	"\tShortfall\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\tR\x04part\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12$\n" +
+	"\x0esought_in_vain\x18\x03 \x01(\bR\fsoughtInVain\"\xa6\x01\n" +
 	"\rRecentLatency\x12\x15\n" +
 	"\x06p99_ms\x18\x01 \x01(\x01R\x05p99Ms\x12#\n" +
 	"\rlargest_stage\x18\x02 \x01(\tR\flargestStage\x12/\n" +
@@ -756,29 +903,33 @@ func file_tally_v1_status_voter_proto_rawDescGZIP() []byte {
 }
 
 var file_tally_v1_status_voter_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tally_v1_status_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tally_v1_status_voter_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tally_v1_status_voter_proto_goTypes = []any{
 	(VoterState)(0),       // 0: tally.v1.VoterState
 	(*VoterStatus)(nil),   // 1: tally.v1.VoterStatus
-	(*RecentLatency)(nil), // 2: tally.v1.RecentLatency
-	(*StageLatency)(nil),  // 3: tally.v1.StageLatency
-	(*Link)(nil),          // 4: tally.v1.Link
-	(*Histogram)(nil),     // 5: tally.v1.Histogram
-	(*NotaryLink)(nil),    // 6: tally.v1.NotaryLink
+	(*Holdings)(nil),      // 2: tally.v1.Holdings
+	(*Shortfall)(nil),     // 3: tally.v1.Shortfall
+	(*RecentLatency)(nil), // 4: tally.v1.RecentLatency
+	(*StageLatency)(nil),  // 5: tally.v1.StageLatency
+	(*Link)(nil),          // 6: tally.v1.Link
+	(*Histogram)(nil),     // 7: tally.v1.Histogram
+	(*NotaryLink)(nil),    // 8: tally.v1.NotaryLink
 }
 var file_tally_v1_status_voter_proto_depIdxs = []int32{
 	0, // 0: tally.v1.VoterStatus.state:type_name -> tally.v1.VoterState
-	4, // 1: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
-	5, // 2: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
-	6, // 3: tally.v1.VoterStatus.notary:type_name -> tally.v1.NotaryLink
-	3, // 4: tally.v1.VoterStatus.stages:type_name -> tally.v1.StageLatency
-	2, // 5: tally.v1.VoterStatus.recent:type_name -> tally.v1.RecentLatency
-	5, // 6: tally.v1.StageLatency.latency:type_name -> tally.v1.Histogram
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 1: tally.v1.VoterStatus.links:type_name -> tally.v1.Link
+	7, // 2: tally.v1.VoterStatus.commit_latency:type_name -> tally.v1.Histogram
+	8, // 3: tally.v1.VoterStatus.notary:type_name -> tally.v1.NotaryLink
+	5, // 4: tally.v1.VoterStatus.stages:type_name -> tally.v1.StageLatency
+	4, // 5: tally.v1.VoterStatus.recent:type_name -> tally.v1.RecentLatency
+	2, // 6: tally.v1.VoterStatus.holdings:type_name -> tally.v1.Holdings
+	3, // 7: tally.v1.Holdings.shortfalls:type_name -> tally.v1.Shortfall
+	7, // 8: tally.v1.StageLatency.latency:type_name -> tally.v1.Histogram
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tally_v1_status_voter_proto_init() }
@@ -793,7 +944,7 @@ func file_tally_v1_status_voter_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tally_v1_status_voter_proto_rawDesc), len(file_tally_v1_status_voter_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
