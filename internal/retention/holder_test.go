@@ -18,7 +18,12 @@ import (
 // ask puts the question to a node for each of its copies, and returns the weakest verdict, with its reason.
 func ask(t *testing.T, s node, votersFrom uint64, quick bool) (Verdict, string) {
 	t.Helper()
-	weakest, holder := Delete, s.Holder()
+	return askHolder(t, s.Holder(), votersFrom, quick)
+}
+
+func askHolder(t *testing.T, holder Holder, votersFrom uint64, quick bool) (Verdict, string) {
+	t.Helper()
+	weakest := Delete
 	for _, held := range logtest.Must(holder.Copies(t.Context(), quick)) {
 		for q := (Question{held, held.First, votersFrom, quick}); ; {
 			answer := logtest.Must(holder.Check(t.Context(), q))
@@ -175,5 +180,25 @@ func TestANodeMendsWhatAReleaseFindsDamaged(t *testing.T) {
 		}
 		testkit.Must(t, retainAll(s))
 		wantVerdict(t, s, 4*pack+7, Delete, "")
+	}
+}
+
+func TestAHolderAnswersForWhatOnlyItsJournalHas(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	objects, _ := h.archived(t)
+	s := open(t, h.retaining(disk.NewMem(), objects))
+	h.fillTo(t, s, 20)
+	holder := s.Holder()
+	holder.Journal = func(*store.Store) (Journal, error) { return Journal{End: 2*pack + 9}, nil }
+	if verdict, why := askHolder(t, holder, 4*pack, false); verdict != Delete {
+		t.Errorf("with a whole archive the verdict is %d: %s", verdict, why)
+	}
+	objects.lose(t, "*08192.[0-9a-f]*")
+	if verdict, _ := askHolder(t, holder, 4*pack, false); verdict != Keep {
+		t.Errorf("with the journal's last entries nowhere else, the verdict is %d", verdict)
+	}
+	if verdict, why := askHolder(t, holder, 2*pack, false); verdict != Delete {
+		t.Errorf("with voters that have them, the verdict is %d: %s", verdict, why)
 	}
 }

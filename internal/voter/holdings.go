@@ -22,7 +22,7 @@ func BeyondLog(log *store.Store) (retention.Journal, error) {
 	var held retention.Journal
 	var cluster verify.ClusterID
 	var entries uint64
-	bridged := false
+	var bridged, foreign bool
 	err := log.Replay(func(_ store.Position, raw []byte) error {
 		record, err := consensus.DecodeRecord(raw)
 		var at position.Position
@@ -40,11 +40,13 @@ func BeyondLog(log *store.Store) (retention.Journal, error) {
 		case *consensus.Bridge:
 			bridged = true
 		}
-		held.Last = position.Latest(held.Last, at)
-		return err
+		held.Last, foreign = position.Latest(held.Last, at), foreign || err != nil
+		return nil
 	})
 	if err != nil {
 		return held, fmt.Errorf("reading the voter's journal: %w", err)
+	} else if foreign { // It is sound, so another build has written it.
+		return retention.Journal{End: retention.AnyEnd}, nil
 	}
 	// The log is asked last, since it grows. An ancestor's journal is void.
 	last, _ := log.Last()
