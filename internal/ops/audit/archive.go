@@ -45,7 +45,9 @@ func Archive(ctx context.Context, location string, o Options) (Report, error) {
 	}
 	if err == nil {
 		r.noteUnsealed(packed)
-		err = unlisted
+		if err = unlisted; err == nil {
+			err = r.takeStockOfArchive(ctx, a)
+		}
 	}
 	if unlabelled != nil && (r.applier == nil || r.applier.Facts().Switched()) { // The first release wrote no label, and no log past the switch.
 		r.report.Gaps = append(r.report.Gaps, "whether this is the whole archive, since it has no label of this cluster, and so no node uses it. "+

@@ -46,6 +46,10 @@ type Manifest struct {
 	Size    uint64         `json:"size"`           // the number of entries in the log
 	Thin    bool           `json:"thin,omitempty"` // attachments are left out
 	Files   []File         `json:"files"`
+	// Lacks says what the voter should have had beside its log, and did not give.
+	Lacks []string `json:"lacks,omitempty"`
+	// Stock is what a backup or a check has found wrong with the other files. A restore can do without those.
+	Stock Stock `json:"-"`
 	// Unvouched lists the snapshots, by index, whose state a check could not compare with two seats' hashes.
 	Unvouched []uint64 `json:"-"`
 }

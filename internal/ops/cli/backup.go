@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -27,10 +29,11 @@ func (a *app) backupCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "backup FOLDER {--config NODE | --check}",
 		Short: "Back up a node while it runs, or check a backup",
-		Long: `Copy a node's log and snapshots into a new folder, verifying every entry on the way.
+		Long: `Copy a node's log and snapshots into a new folder, with a voter's runs and roots, and verify them on the way.
 Run it on the node's machine. A backup holds no keys, but it does hold every command.
 
-With --check, read a backup to its end and verify it. That needs no node and no network.`,
+With --check, read a backup to its end and verify it. That needs no node and no network.
+The exit code is 6 if a file is damaged, and 7 if the backup lacks runs or roots.`,
 		Example: `  tally backup /backups/monday --config bank/nodes/a
   tally backup /backups/monday --check --genesis bank/genesis.json`,
 		Args: cobra.ExactArgs(1),
@@ -76,7 +79,21 @@ func (a *app) takeBackup(command *cobra.Command, dir, node, data string, rate in
 	if err != nil {
 		return orInterrupted(err)
 	}
-	return a.print(backupSummary(dir, m), func(w io.Writer) { fmt.Fprintf(w, "Backed up %s to %s.\n", describeBackup(m), plain(dir)) })
+	if err := a.print(backupSummary(dir, m), func(w io.Writer) { fmt.Fprintf(w, "Backed up %s to %s.\n", describeBackup(m), plain(dir)) }); err != nil {
+		return err
+	}
+	return stockError(m.Stock)
+}
+
+// stockError fails a backup whose log is sound, and whose other files are not.
+func stockError(s backup.Stock) error {
+	const advice = "; it can be restored, but take another, of a voter that has them"
+	if len(s.Damaged) > 0 {
+		return withExit(exitUnhealthy, fmt.Errorf("the backup has damaged files: %s%s", strings.Join(slices.Concat(s.Damaged, s.Gaps), "; "), advice))
+	} else if len(s.Gaps) > 0 {
+		return withExit(exitUnproved, fmt.Errorf("the backup is incomplete: %s%s", strings.Join(s.Gaps, "; "), advice))
+	}
+	return nil
 }
 
 func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error {
@@ -86,10 +103,12 @@ func (a *app) checkBackup(command *cobra.Command, dir, genesisFile string) error
 		return err
 	}
 	progress, finish := a.entryProgress("checking")
-	m, err := backup.Check(command.Context(), disk.OS{}, dir, &genesis, progress)
+	m, err := backup.CheckAll(command.Context(), disk.OS{}, dir, genesis, progress)
 	_ = finish()
 	if err != nil {
 		return backupError(err)
+	} else if err := stockError(m.Stock); err != nil {
+		return err
 	}
 	return a.print(backupSummary(dir, m), func(w io.Writer) {
 		fmt.Fprintf(w, "The backup is sound: %s, taken %v from cluster %v.\n", describeBackup(m), m.Taken, m.Genesis.ID())

@@ -127,9 +127,12 @@ func TestOldReferencesAreBookedOnceThroughLossAndDamage(t *testing.T) {
 	c.AwaitReady()
 	a.Kill()
 	p.payAllAgain()
-	if out := p.MustRun("audit", b.DataDir); !strings.Contains(out, "the old references again") {
-		t.Errorf("the audit made no search again:\n%s", out)
-	}
+	p.Await(func() error { // The audit passes once b has replaced its damaged runs.
+		if out := p.Run("audit", b.DataDir); out.Code != 0 || !strings.Contains(out.Stdout, "the old references again") {
+			return fmt.Errorf("the audit fails, or made no search again:\n%s%s", out.Stdout, out.Stderr)
+		}
+		return nil
+	})
 }
 
 func TestRunsThatNoVoterHasComeFromTheArchiveOrAreRebuilt(t *testing.T) {
@@ -174,7 +177,7 @@ func TestRunsThatNoVoterHasComeFromTheArchiveOrAreRebuilt(t *testing.T) {
 	p.AwaitUnsettled("2s", "runs of references")
 
 	rebuilt := t.TempDir()
-	p.MustRun("audit", p.Voters[0].DataDir, "--runs", rebuilt)
+	p.MustFail(7, []string{"audit", p.Voters[0].DataDir, "--runs", rebuilt}, "runs of old references that this copy lacks")
 	testkit.Must(t, os.Rename(rebuilt, filepath.Join(p.Voters[0].DataDir, "runs")))
 	p.payAllAgain()
 	p.AwaitCleared("runs_missing")

@@ -97,6 +97,27 @@ type archiver struct {
 	*Keeper
 	archive *archive.Archive
 	seen    map[runs.ID]time.Time // when each was last found there
+	listed  time.Time
+}
+
+// forgetVanished has the runs saved again that the archive no longer lists. A listing takes a request for every thousand, for which a server bills.
+func (r *archiver) forgetVanished(ctx context.Context) {
+	pause := 5 * time.Second * time.Duration(1+len(r.seen)/1000)
+	if r.archive.Folder() == "" {
+		pause = min(60*pause, 8*time.Hour)
+	}
+	if len(r.seen) == 0 || time.Since(r.listed) < pause {
+		return
+	}
+	r.listed = time.Now()
+	files, err := r.archive.Runs(ctx)
+	if err != nil {
+		return // Retention raises the alarm for an archive that does not answer.
+	}
+	maps.DeleteFunc(r.seen, func(id runs.ID, _ time.Time) bool {
+		_, there := slices.BinarySearch(files, id.String())
+		return !there
+	})
 }
 
 func (r *archiver) save(ctx context.Context, c *references.Catalog) {
@@ -111,6 +132,7 @@ func (r *archiver) save(ctx context.Context, c *references.Catalog) {
 		return
 	}
 	maps.DeleteFunc(r.seen, func(id runs.ID, _ time.Time) bool { return id.Number < c.First })
+	r.forgetVanished(ctx)
 	for _, run := range c.Runs {
 		id := runs.IDOf(run)
 		seen, before := r.seen[id]

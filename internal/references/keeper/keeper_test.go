@@ -180,7 +180,7 @@ func TestAVoterWithNoMemoryForItsFiltersGoesOnWithoutThem(t *testing.T) {
 		small := logtest.Must(New(settings))
 		small.index(t.Context(), b.Catalog())
 		_, refused := small.Search(logtest.Must(verify.NewRun(referencestest.Note("ann", 999), referencestest.Note("bob", 0))).Bytes())
-		if missing := small.missing(b.Catalog()); len(refused) != 2 || refused[0] == nil || refused[1] != nil || missing == nil || !strings.Contains(missing.Error(), "from 2 on") {
+		if missing := small.missing(b.Catalog(), false); len(refused) != 2 || refused[0] == nil || refused[1] != nil || missing == nil || !strings.Contains(missing.Error(), "from 2 on") {
 			t.Errorf("it refused %v, and says: %v", refused, missing)
 		}
 	})

@@ -178,6 +178,21 @@ func openDelta(fsys disk.FS, name string) (*delta, error) {
 	return d, nil
 }
 
+// CheckDelta compares each section of a delta with its checksum.
+func CheckDelta(fsys disk.FS, name string) error {
+	d, err := openDelta(fsys, name)
+	if err != nil {
+		return err
+	}
+	chunk, room := make([]byte, cells.ChunkSize), make([]byte, maxSection)
+	for array, sections := range d.sections {
+		for i := 0; i < len(sections) && err == nil; i++ {
+			err = d.apply(array, i, chunk, room)
+		}
+	}
+	return errors.Join(err, d.file.Close())
+}
+
 func readSections(file io.ReaderAt, size int64) (sections map[string][]section, manifest []byte, _ error) {
 	trailer, start, err := readFooted(file, size)
 	if err != nil {

@@ -26,6 +26,7 @@ type Filler struct {
 	// Every subtree before the pack checked is stored in full, unless it meets one of the holes.
 	checked uint64
 	holes   map[Subtree]Node
+	dry     bool // it writes nothing
 }
 
 // Fill takes one pass through all whole packs below the trees of entries and results, but for those that earlier passes
@@ -48,8 +49,10 @@ func (f *Filler) Fill(ctx context.Context, entries, results verify.Frontier, sou
 	if p.fail(errors.Join(unread, ctx.Err())); p.err != nil { // The holes that this pass found may only show where it stopped.
 		return nil, p.err
 	}
-	if err := f.Files.writeHoles(stored, p.found); err != nil {
-		return nil, err
+	if !f.dry {
+		if err := f.Files.writeHoles(stored, p.found); err != nil {
+			return nil, err
+		}
 	}
 	f.checked, f.holes = packs, p.found
 	return slices.SortedFunc(maps.Keys(p.found), func(a, b Subtree) int { return cmp.Compare(a.First(), b.First()) }), nil
@@ -110,7 +113,7 @@ func (p *pass) isStored(s Subtree) bool {
 }
 
 func (p *pass) store(first Subtree, nodes []Node) {
-	if first.Height%tierHeight == 0 && p.err == nil {
+	if first.Height%tierHeight == 0 && p.err == nil && !p.dry {
 		changed, err := p.Files.put(first, nodes)
 		if p.fail(err); changed {
 			p.changed[first.Height] = true
