@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tally/internal/net/transport"
+	"tally/internal/node/archivist"
 	"tally/internal/references"
 	"tally/internal/references/keeper"
 	"tally/internal/replica"
@@ -39,6 +40,7 @@ func (n *node) openRuns() (*keeper.Keeper, error) {
 // holder answers for the data folder, with a voter's runs.
 func (n *node) holder() retention.Holder {
 	h := n.keeper.Holder()
+	h.Places = archivist.Places
 	if n.isVoter() {
 		h.Journal = voter.BeyondLog
 		h.Runs = func() (*references.Catalog, error) {

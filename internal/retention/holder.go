@@ -39,6 +39,8 @@ type Holder struct {
 	NeedsArchive bool
 	// Runs gives the runs of old references in a running voter's ledger, if it has any. It fails while the voter has no state.
 	Runs func() (*references.Catalog, error)
+	// Places lists where the node has had its archive.
+	Places func(disk.FS, string) ([]string, error)
 	// Journal reads a voter's journal. It is nil on a node that has none.
 	Journal func(*store.Store) (Journal, error)
 

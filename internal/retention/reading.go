@@ -35,6 +35,7 @@ type Reading struct {
 	// Roots asks for the roots of the whole packs in the range, and not for its entries.
 	Roots bool
 	// Runs asks for the runs of old references with those numbers. Archived has it read the archive's copies of its own.
+	// Archived alone has it list the range's packs in the archive, but for those that were given up.
 	Runs, Archived bool
 }
 
@@ -65,6 +66,8 @@ func (h Holder) Read(ctx context.Context, q Reading) (r Read, err error) {
 		return h.readRoots(ctx, q)
 	} else if q.Runs {
 		return h.readRuns(ctx, q)
+	} else if q.Archived {
+		return h.listPruned(ctx, q)
 	}
 	switch r.Next, err = h.Log.Reread(ctx, q.From, q.To); {
 	case errors.Is(err, store.ErrDamaged):
@@ -74,6 +77,17 @@ func (h Holder) Read(ctx context.Context, q Reading) (r Read, err error) {
 	}
 	r.Lack(archive.Gap{First: q.From, End: r.Next})
 	return r, nil
+}
+
+func (h Holder) listPruned(ctx context.Context, q Reading) (Read, error) {
+	if h.Archive == nil {
+		return Read{}, h.identifyArchive(ctx)
+	}
+	r, err := Read{Next: min(q.To, groupEnd(q.From))}, h.Archive.Check(ctx, q.From, q.To)
+	if gone, ok := errors.AsType[archive.VanishedError](err); ok {
+		r.Lacks, r.Damage, err = []archive.Gap{{First: gone.First, End: gone.End}}, gone.Error(), nil
+	}
+	return r, err
 }
 
 func (h Holder) readRoots(ctx context.Context, q Reading) (Read, error) {

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/singleflight"
 
 	"tally/internal/recovery/mark"
+	"tally/internal/storage/archive"
 )
 
 // Volume says whether the archive would go with a node's disk. It is then no other copy, of the node's entries or of any that were pruned.
 type Volume struct {
 	// Archived says that the node knows of an archive, and Folder where that is, unless it is on a server.
+	// If it lies elsewhere, and an earlier place on this disk still has objects, Folder is that place.
 	Archived bool
 	Folder   string
 	// Unseen says that the folder is not the archive on this host, and need not be. Only the data folder is then known to be without it.
@@ -30,6 +33,9 @@ var locating singleflight.Group
 // Volume describes the disk of the data folder.
 func (h Holder) Volume(ctx context.Context) (Volume, error) {
 	v, err := h.findArchive(ctx)
+	if err == nil && v.Nearness == (mark.Nearness{}) && h.Places != nil {
+		err = h.findFormer(ctx, &v)
+	}
 	if err == nil {
 		v.RunsEnd, err = h.runsEnd()
 	}
@@ -40,7 +46,7 @@ func (h Holder) findArchive(ctx context.Context) (Volume, error) {
 	if h.Archive == nil || h.Archive.Folder() == "" {
 		return Volume{Archived: h.Archive != nil || h.NoArchive != nil}, nil
 	}
-	folder, data := h.Archive.Folder(), h.Log.Options().Dir
+	folder := h.Archive.Folder()
 	v := Volume{Archived: true, Folder: filepath.Dir(folder)}
 	// A bare mount point says nothing of where the archive is: this very disk may export it to the others.
 	if err := h.Archive.Identify(ctx); err != nil && h.NeedsArchive {
@@ -48,14 +54,48 @@ func (h Holder) findArchive(ctx context.Context) (Volume, error) {
 	} else if err != nil {
 		v.Unseen = true
 	}
+	var err error
+	if v.Nearness, err = h.locate(ctx, folder); v.Unseen && errors.Is(err, fs.ErrNotExist) {
+		return v, nil
+	}
+	return v, err
+}
+
+// findFormer counts an earlier place of the archive as the archive, until a move has emptied it. Nodes save there until they are restarted.
+func (h Holder) findFormer(ctx context.Context, v *Volume) error {
+	o := h.Log.Options()
+	places, err := h.Places(o.FS, o.Dir)
+	if err != nil {
+		return err
+	}
+	for _, place := range places {
+		if place == "" || strings.Contains(place, "://") || filepath.Clean(place) == v.Folder {
+			continue
+		}
+		old, err := archive.Open(place, o.Genesis)
+		if err != nil {
+			return err
+		}
+		near, err := h.locate(ctx, old.Folder())
+		if errors.Is(err, fs.ErrNotExist) || err == nil && near == (mark.Nearness{}) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if empty, err := old.Empty(ctx); err != nil || !empty {
+			v.Folder, v.Nearness = place, near
+			return err
+		}
+	}
+	return nil
+}
+
+func (h Holder) locate(ctx context.Context, folder string) (mark.Nearness, error) {
+	data := h.Log.Options().Dir
 	select {
 	case found := <-locating.DoChan(folder+"\x00"+data, func() (any, error) { return mark.Locate(folder, data) }):
-		if v.Unseen && errors.Is(found.Err, fs.ErrNotExist) {
-			return v, nil
-		}
-		v.Nearness = found.Val.(mark.Nearness)
-		return v, found.Err
+		return found.Val.(mark.Nearness), found.Err
 	case <-ctx.Done():
-		return v, fmt.Errorf("%s does not answer", v.Folder)
+		return mark.Nearness{}, fmt.Errorf("%s does not answer", filepath.Dir(folder))
 	}
 }

@@ -38,7 +38,7 @@ func OpenStopped(settings config.Node, genesis verify.Genesis) (_ *Stopped, err 
 	if err := errors.Join(unread, noProxy); err != nil {
 		return nil, err
 	}
-	s := &Stopped{Holder: retention.Holder{Journal: voter.BeyondLog}, Name: own.Subject.CommonName}
+	s := &Stopped{Holder: retention.Holder{Places: archivist.Places, Journal: voter.BeyondLog}, Name: own.Subject.CommonName}
 	if s.Log, err = store.Open(store.Options{Dir: settings.Data, Genesis: genesis, ReadOnly: true}); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 )
 
 // What a node has pruned depends on its disk too, if the archive lies there, or the last roots that prove the archive's packs.
+
+const moveAdvice = `Follow "Moving it" in docs/archive.md, up to the tally archive move without --keep`
 
 func (r Release) volume(ctx context.Context, h holder) (retention.Volume, error) {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
@@ -40,7 +43,7 @@ func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others 
 	// A disk on which another voter runs cannot go in any case, so there the question is about the data folder.
 	if own.Within || own.ID != "" && len(done.SharedWith) == 0 {
 		done.Keep = append(done.Keep, Kept{Folder: own.Folder, LastCopy: true, stays: true,
-			Why: "is the archive, and would go with this disk. Copy it to another, and change the setting on each node"})
+			Why: "is the archive, or has objects from when it was, and would go with this disk. " + moveAdvice})
 	}
 	ofRuns, err := o.checkRuns(ctx, r, h, others, own.RunsEnd)
 	if done.Keep = append(done.Keep, ofRuns...); err != nil {
@@ -50,6 +53,17 @@ func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others 
 		if err := o.checkRoots(ctx, r, h, others, first-first%archive.PackSize); err != nil {
 			done.Keep = append(done.Keep, Kept{Folder: store.RootsDir, LastCopy: true, stays: true,
 				Why: "may have the last copy of roots that prove the archive's packs, since two other voters do not show them: " + err.Error()})
+		}
+	}
+	// An earlier place of the archive may lie on this disk, and be known to the nodes by another path.
+	if own.Archived && !own.Unseen && len(done.Keep) == 0 {
+		listed, err := readAll(ctx, h, retention.Reading{To: first - first%archive.PackSize, Archived: true}, r.Patience)
+		if err == nil && len(listed.Lacks) > 0 {
+			err = errors.New(cmp.Or(listed.Damage, "it runs an earlier release, which does not look; stop it, and run tally release --config on its host"))
+		}
+		if err != nil {
+			done.Keep = append(done.Keep, Kept{LastCopy: true, stays: true,
+				Why: fmt.Sprintf("is pruned, and the disk may have the last copy of what the archive is not seen to hold: %v. Finish any tally archive move, or mend the archive, or give that range up", err)})
 		}
 	}
 	return nil

@@ -60,6 +60,12 @@ func (a *Archive) foldersOf(ctx context.Context, k kind) (folders, others []stri
 	return folders, others, err
 }
 
+// Empty reports that a place has no folder of any kind, as after a move.
+func (a *Archive) Empty(ctx context.Context) (bool, error) {
+	names, err := a.objects.List(ctx, a.origin.String())
+	return !slices.ContainsFunc(kinds, func(k kind) bool { return slices.Contains(names, k.name) }), err
+}
+
 // Stock is what TakeStock has found. Its lists are in order.
 type Stock struct {
 	// Damaged are the objects that are false, and Foreign the names that cannot be checked.

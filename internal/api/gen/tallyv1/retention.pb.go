@@ -490,7 +490,7 @@ type ReadCopyRequest struct {
 	Roots bool `protobuf:"varint,3,opt,name=roots,proto3" json:"roots,omitempty"`
 	// Reads the runs of old references with those numbers.
 	Runs bool `protobuf:"varint,4,opt,name=runs,proto3" json:"runs,omitempty"`
-	// With runs: reads the archive's copies of its own.
+	// With runs: reads the archive's copies of its own. Alone: lists the range's packs in the archive, which an earlier build says that it lacks.
 	Archived      bool `protobuf:"varint,5,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
