@@ -2,9 +2,11 @@ package retention
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"tally/internal/storage/archive"
 	"tally/internal/storage/disk"
@@ -93,5 +95,28 @@ func TestAVoterAddsTheRootsOfPacksThatAnEarlierReleaseSaved(t *testing.T) {
 				t.Errorf("%s is not as the pack's writer makes it: %v", name, err)
 			}
 		}
+	})
+}
+
+func TestAVoterSaysWhichRootsItLacksUntilItHasThem(t *testing.T) {
+	t.Parallel()
+	h := forgetfulHistory(100)
+	synctest.Test(t, func(t *testing.T) {
+		objects, _ := h.archived(t)
+		o, origin := h.retaining(disk.NewMem(), objects), objects.objects("")[0]
+		o.Voter, o.Manual = true, false
+		s := open(t, o)
+		testkit.Must(t, errors.Join(os.Rename(origin, origin+".away"), s.Install(h.anchor(4*pack+7), h.Handovers)))
+		if sought, err := s.RootsShortfall(); err == nil || sought {
+			t.Errorf("just after its snapshot: %v, %v", sought, err)
+		}
+		time.Sleep(time.Minute)
+		if sought, err := s.RootsShortfall(); err == nil || !sought {
+			t.Errorf("with no source: %v, %v", sought, err)
+		}
+		testkit.Must(t, os.Rename(origin+".away", origin))
+		time.Sleep(time.Hour)
+		_, err := s.RootsShortfall()
+		testkit.Must(t, err)
 	})
 }

@@ -66,7 +66,7 @@ func (a *app) statusCommand() *cobra.Command {
 		},
 	}
 	command.Flags().BoolVar(&all, "all", false, "list every learner, not only those furthest behind")
-	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until every voter votes, every learner serves and all have the newest revocations; other alarms then leave the exit code 0")
+	command.Flags().BoolVar(&wait, "wait", false, "wait, up to --timeout, until any two voters could carry the log, every learner serves and all have the newest revocations; other alarms then leave the exit code 0")
 	command.Flags().StringSliceVar(&only, "wait-for", nil, "like --wait, but only for the voters, their notaries and the node of this `name`")
 	command.Flags().BoolVar(&web, "web", false, "serve a live page to a browser on this machine, until Ctrl-C")
 	command.Flags().Uint16Var(&port, "port", 0, "the page's port on 127.0.0.1 (default any free one)")

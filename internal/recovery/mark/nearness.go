@@ -11,7 +11,7 @@ import (
 type Nearness struct {
 	// Within says that it lies inside the other.
 	Within bool
-	// ID is set if both are on one file system. It is the same for every process that reaches this very folder on a disk of its own.
+	// ID is set if both are on one file system, or on one disk. It is the same for every process that reaches this very folder on a disk of its own.
 	ID string
 }
 
@@ -32,7 +32,7 @@ func Locate(folder, from string) (n Nearness, _ error) {
 	}
 	device, err := deviceOf(folder)
 	own, unseen := deviceOf(from)
-	if err := errors.Join(err, unseen); err != nil || device != own {
+	if err := errors.Join(err, unseen); err != nil || !shareDisk(device, own) {
 		return n, err
 	}
 	found, err := inodeAt(folder)
