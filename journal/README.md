@@ -141,6 +141,8 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [answers-of-s3](answers-of-s3.md) | Which answers of a server or proxy count | |
 | [voters-keep-roots](voters-keep-roots.md) | Why a lost pack hides no other | **In part replaced.** Every node that prunes keeps them, and [so does the archive](hashes-apart-from-packs.md). |
 | [hashes-apart-from-packs](hashes-apart-from-packs.md) | Where the archive keeps the roots of its packs | |
+| [what-a-voter-holds](what-a-voter-holds.md) | One answer to whether a voter could carry the log, for every command that lets another go | |
+| [copies-that-tally-cannot-see](copies-that-tally-cannot-see.md) | Three arguments that a loss in the archive has no fix, and what stood of each | |
 | [an-end-from-outside](an-end-from-outside.md) | When an audit may say "sound" | |
 | [snapshots](snapshots.md) | When to take one, and when to take a peer's | |
 
