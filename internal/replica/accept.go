@@ -97,6 +97,9 @@ func (r *Replica) commit(s *instance, v verify.Verified, at []store.Position) er
 		}
 		view := newView(v.Trust(), b.Certificate, b.Order).of(s.applier)
 		view.received = received
+		if len(passed) > 0 {
+			r.suspension.pass(&view, passed[len(passed)-1], r.View())
+		}
 		err = r.publish(view)
 	}
 	if err != nil {

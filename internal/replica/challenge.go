@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"crypto/rand"
+	"encoding/binary"
 	"fmt"
+	"time"
 
 	"tally/internal/replica/rules"
 	"tally/verify"
@@ -38,6 +40,8 @@ func (c *challenges) size() int {
 func (c *challenges) nonce() rules.Nonce {
 	var own verify.Hash
 	_, _ = rand.Read(own[:]) // It never fails.
+	// A snapshot of memory may draw again what its first life has sent through the log.
+	binary.BigEndian.PutUint64(own[:], uint64(time.Now().UnixNano()))
 	c.add(own)
 	level := c.levels[0]
 	for len(level) > 1 {

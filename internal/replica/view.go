@@ -27,7 +27,7 @@ type View struct {
 	EntryTime int64
 	// Runs lists the ledger's runs of old references. It is nil while no batch needs a search.
 	Runs *references.Catalog
-	// Floor is the size of the first view that this process let reads see. No earlier process can have shown more.
+	// Floor is the size of the first view that this process let reads see, or did again after a suspension. No earlier life can have shown more.
 	Floor uint64
 	// Next is closed when there is a later view.
 	Next <-chan struct{}
@@ -35,6 +35,7 @@ type View struct {
 	received  time.Time     // when its last block came; zero if that was before this start
 	nextFacts chan struct{} // closed when there is a view with other facts
 	exposed   bool          // R12 lets reads see it
+	woke      *time.Time    // the last suspension that it is known to be past
 }
 
 func newView(trust verify.Trust, c verify.Certificate, order []byte) View {
@@ -60,8 +61,11 @@ func (r *Replica) publish(v View) (err error) {
 	r.next = make(chan struct{})
 	v.Next = r.next
 	old := r.View()
+	if old != nil && v.woke == nil {
+		v.woke = old.woke
+	}
 	if old != nil && old.Floor > 0 {
-		v.Floor = old.Floor
+		v.Floor = max(v.Floor, old.Floor)
 	} else if v.exposed {
 		v.Floor = v.Size
 	}
@@ -161,7 +165,7 @@ func (r *Replica) checkReadable(v *View) error {
 		if !s.continuity.shown() {
 			return errUnmatched
 		}
-		return nil
+		return r.suspension.check(v)
 	}
 	if err := r.haltError(); err != nil {
 		return err

@@ -212,14 +212,14 @@ func TestAnUnattendedStartHearsOutASlowArchive(t *testing.T) {
 	mustStayStopped(t, c)
 }
 
-// A learner that goes back with its memory cannot be told from one that was paused, which may answer.
 // A paused process plays the snapshot, and a second one on a copy of its folder the machine's first life after it.
-func TestALearnerThatGoesBackWithItsMemoryIsStaleAndNeverWrong(t *testing.T) {
+func TestALearnerThatGoesBackWithItsMemoryRefusesUntilItHasReachedTheVoters(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	n := c.Learners[0]
 	early := mustSave(t, c, "open", n)
 	n.Pause()
+	longEnough := time.After(6 * time.Second)
 	data, elsewhere := filepath.Join(t.TempDir(), "data"), dialOnly(n)
 	testkit.Must(t, os.CopyFS(data, os.DirFS(n.DataDir)))
 	firstLife := n.StartUnder("", nil, append(elsewhere, "--data", data, "--mark-dir", testcluster.MemoryDir(t))...)
@@ -231,16 +231,18 @@ func TestALearnerThatGoesBackWithItsMemoryIsStaleAndNeverWrong(t *testing.T) {
 	c.MustRun("entry", index, "--node", elsewhere[1], "--min-index", strconv.FormatUint(late.Index+1, 10))
 	testkit.Must(t, firstLife.Process.Kill())
 	each(c.Voters, (*testcluster.Node).Kill)
+	<-longEnough
 	n.Resume()
 
-	mustHold(t, c, n, early)
+	out := c.Run("entry", strconv.FormatUint(early.Index, 10), "--node", n.Address, "--timeout", "2s")
+	if out.Code != exitUnavailable || strings.TrimSpace(out.Stdout) != "" {
+		t.Errorf("after index %s was shown, a reader gets %+v", index, out)
+	}
 	if n.Status().GetVerifiedIndex() > late.Index {
 		t.Fatal("the learner is not behind its first life")
 	}
-	// Whoever has seen the later entry can ask for no less, and is then refused.
-	out := c.Run("entry", "0", "--node", n.Address, "--min-index", strconv.FormatUint(late.Index+1, 10), "--timeout", "2s")
-	if out.Code != exitUnavailable || strings.TrimSpace(out.Stdout) != "" {
-		t.Errorf("a reader that has seen index %s gets %+v", index, out)
+	if reason := n.Status().GetNotReady(); !strings.Contains(reason, "suspended") {
+		t.Errorf("it is not ready because %q", reason)
 	}
 	each(c.Voters, start)
 	mustHold(t, c, n, late)
