@@ -41,7 +41,7 @@ func plantCommand() *cobra.Command {
 				fmt.Printf("%-4s %-70s %s\n", b.rule, b.what, verdict)
 			}
 			if tried == 0 {
-				return fmt.Errorf("there is no rule %q; name one of R1 to R17, or one of copy_bugs.go", rule)
+				return fmt.Errorf("there is no rule %q; name one of R1 to R18, or one of copy_bugs.go", rule)
 			}
 			if missed > 0 {
 				return fmt.Errorf("%d planted bugs were not caught in %d seeds", missed, seeds)

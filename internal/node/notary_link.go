@@ -251,7 +251,12 @@ func (l *notaryLink) status(voting voter.Status) *tallyv1.NotaryLink {
 		link.BoundTo = bound[:]
 	}
 	if client != n.appointed {
-		link.NextAddress = n.appointed.Status().Address
+		link.NextAddress, link.AppointedName = n.appointed.Status().Address, n.kept.Name
+	} else {
+		link.AppointedName, link.Reappointed = n.whom.Name(), n.whom.Replaces(l.node.replica.Facts(), l.node.name)
+	}
+	if keeper := l.node.voter.Keeper(); keeper != (notary.ID{}) && s.Notary != (notary.ID{}) && keeper != s.Notary {
+		link.LeftSeconds = new(time.Since(s.Left).Seconds())
 	}
 	if problem := cmp.Or(s.Problem, voting.Notary.Err); problem != nil {
 		link.Problem, link.Away = problem.Error(), errors.Is(problem, notary.ErrAway)

@@ -104,3 +104,13 @@ func (v *Voter) notaryStatus(r consensus.Report) NotaryStatus {
 	status.Vouched = r.Seat >= 0 && r.Key != verify.PublicKey{} && r.Seats[r.Seat].Vouched
 	return status
 }
+
+// Keeper is the id of the notary that the listed key is bound to. It is zero if the disk has no such key.
+func (v *Voter) Keeper() notary.ID {
+	members := v.cfg.Replica.Trust().History().Membership()
+	seat, seated := members.SeatOf(v.identity)
+	if !seated {
+		return notary.ID{}
+	}
+	return v.keys.ring().BindingOf(members.Seats[seat].Key).Notary
+}

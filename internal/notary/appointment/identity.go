@@ -6,9 +6,12 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"tally/internal/notary"
+	"tally/internal/state"
 	"tally/internal/storage/disk"
+	"tally/verify"
 )
 
 const (
@@ -20,8 +23,9 @@ const (
 var ErrStranger = errors.New("is not this voter's notary")
 
 // Identity is who an appointed notary is. An address proves nothing, and a stranger's "unknown" would cost the voter its key,
-// and the record that could show that its disk has gone back. It is not safe for concurrent use, but is apart from its Book.
+// and the record that could show that its disk has gone back. It is safe for concurrent use, and is apart from its Book.
 type Identity struct {
+	mu   sync.Mutex // guards name and guessed
 	fs   disk.FS
 	path string
 
@@ -35,6 +39,8 @@ type Identity struct {
 // or else the one of the appointed name, which may have been reset. A voter that knows no name takes any that is not another's.
 // The address may have led astray just then, so that guess gives way to a notary which has served this voter.
 func (id *Identity) Vet(name string, i notary.Introduction, r notary.Request) error {
+	id.mu.Lock()
+	defer id.mu.Unlock()
 	keeps := i.Notary == r.Binding.Notary
 	switch {
 	case keeps && id.name == "":
@@ -50,16 +56,29 @@ func (id *Identity) Vet(name string, i notary.Introduction, r notary.Request) er
 	return nil
 }
 
+// Name is the one in the notary's certificate, or "" until that is learned.
+func (id *Identity) Name() string {
+	id.mu.Lock()
+	defer id.mu.Unlock()
+	return id.name
+}
+
 func (id *Identity) learn(name string, guessed bool) {
 	id.name, id.guessed = name, guessed
 	_ = id.save() // A full disk must not silence the notary. The next start learns the name again.
+}
+
+// Replaces reports that a voter's log lists an earlier appointment than this one.
+func (id *Identity) Replaces(facts *state.Facts, voter string) bool {
+	logged := parse(facts.Get(verify.FactNotary, voter).Value)
+	return id.number > max(logged.number, 1) // The first is that of the settings.
 }
 
 func (id *Identity) isOf(a appointment) bool { return id.number == a.number && id.address == a.address }
 
 func (b *Book) identity(a appointment, name string) *Identity {
 	name, guessed := strings.CutPrefix(name, guessMark)
-	return &Identity{b.fs, filepath.Join(filepath.Dir(b.path), identityFile), a.number, a.address, name, guessed}
+	return &Identity{fs: b.fs, path: filepath.Join(filepath.Dir(b.path), identityFile), number: a.number, address: a.address, name: name, guessed: guessed}
 }
 
 // readIdentity takes a damaged file for none.

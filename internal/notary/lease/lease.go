@@ -16,8 +16,9 @@ import (
 const (
 	// Length is how long a notary stays sure after an answer that its voter has had.
 	Length = time.Minute
-	// Outlasted is the silence after which a voter can be sure that its notary is away. It allows for clocks of different rates.
-	Outlasted = Length + 2*time.Second
+	// Outlasted is the silence after which a voter can be sure that its notary is away. It allows for two clocks
+	// that are slewed in opposite ways by a twelfth, as chrony does by default when it corrects a large error.
+	Outlasted = Length + 12*time.Second
 )
 
 // Moment is read from two clocks, since a pause of the host may stop either. The zero Moment is before all others.

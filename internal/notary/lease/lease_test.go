@@ -72,3 +72,9 @@ func TestOnlyTheSameNotaryTakesALeaseOver(t *testing.T) {
 		t.Error("a lease from another clock was taken over")
 	}
 }
+
+func TestTheWaitOutlastsALeaseWhileBothClocksAreSlewed(t *testing.T) {
+	if waited, lasts := Outlasted*12/13, Length*12/11; waited <= lasts {
+		t.Errorf("a fast clock waits for %v, and a slow one keeps the lease for %v", waited, lasts)
+	}
+}

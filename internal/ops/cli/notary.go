@@ -38,7 +38,9 @@ func (a *app) notaryResetCommand() *cobra.Command {
 		Use:   "reset --config NODE",
 		Short: "Give a notary that has lost its data an empty data folder",
 		Long: `Let a notary start again after its data was lost or damaged. It then vouches for nothing, so its voter takes a new key,
-which the other two voters admit by themselves. It refuses data that is sound.`,
+which the other two voters admit by themselves. It refuses data that is sound.
+
+It also prepares a fresh host for a notary whose own is destroyed, under the same name. Never start the old one again.`,
 		Example: "  tally notary reset --config /var/lib/tally",
 		Args:    cobra.NoArgs,
 	}

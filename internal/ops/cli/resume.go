@@ -38,9 +38,12 @@ disks cannot account for one. If your word is false and no witness can show it, 
 A cluster with notaries goes on by itself once all three voters are back, and one current learner if it has any.
 It needs this command only if a voter stays away, no such learner is left, or two notaries are lost. A notary that has
 been rebooted waits for both other seats, and --without ends that wait.
-With --notary, the command waits until the old notary has been silent for a minute, and one seat must keep its own.
 
-It does nothing while the log is going on. It waits for a minute, or three with --notary, unless given --timeout.
+Two seats must keep their notaries. One that is destroyed counts as kept once it runs under its name again, after
+tally notary reset. The command waits until a replaced notary has been silent for 72 s, as it does for a reset one
+unless two others are sound.
+
+It does nothing while the log is going on. Unless given --timeout, it waits for a minute, and longer for an old notary.
 The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
 		Example: `  tally resume --never-restored
   tally resume --never-restored --without c
@@ -60,13 +63,14 @@ The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
 			if alone {
 				r.Witnesses = 0
 			}
-			if !command.Flags().Changed("timeout") {
+			given := command.Flags().Changed("timeout")
+			if !given {
 				a.timeout = time.Minute // each learner that is cut off takes seconds to give up on
 				if len(r.Notaries) > 0 {
 					a.timeout += 2 * lease.Length
 				}
 			}
-			return a.resume(command.Context(), r)
+			return a.resume(command.Context(), r, !given)
 		},
 	}
 	flags := command.Flags()
@@ -83,7 +87,8 @@ The exit code is 4 for a refusal, and 3 if a voter does not answer.`,
 	return command
 }
 
-func (a *app) resume(ctx context.Context, r operator.Resumption) error {
+// resume may outlast its timeout by the wait for a lease, if that timeout is only the default.
+func (a *app) resume(ctx context.Context, r operator.Resumption, mayOutlast bool) error {
 	o, err := a.operator()
 	if err != nil {
 		return err
@@ -93,17 +98,26 @@ func (a *app) resume(ctx context.Context, r operator.Resumption) error {
 		return err
 	}
 	o.Enrol(site.LearnersBeside(string(r.Folder))...)
-	ctx, cancel := a.deadline(ctx)
-	defer cancel()
+	attempt := func() (operator.Resumed, error) {
+		ctx, cancel := a.deadline(ctx)
+		defer cancel()
+		return o.Resume(ctx, r)
+	}
+	var leases time.Duration
 	r.Waits = func(left time.Duration) {
+		leases = left
 		fmt.Fprintf(a.stderr, "Waiting for %v, until the old notaries have been silent for so long that they would ask before they vouch again.\n", left)
 	}
-	found, err := o.Resume(ctx, r)
+	found, err := attempt()
+	if mayOutlast && errors.Is(err, operator.ErrLeased) {
+		a.timeout += leases
+		found, err = attempt()
+	}
 	if err == nil || found.Disks != nil {
 		err = cmp.Or(err, a.print(found, func(w io.Writer) {
 			printResumed(w, found, err == nil)
 			if err == nil && len(r.Notaries) > 0 && !r.DryRun {
-				fmt.Fprintln(w, "Revoke the notaries that were replaced, and keep them switched off.")
+				fmt.Fprintln(w, "Keep the old notaries switched off, and revoke any whose name is no longer in use.")
 			}
 		}))
 	}

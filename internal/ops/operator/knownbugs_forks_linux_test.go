@@ -35,3 +35,22 @@ func TestRegionsThatAreRestoredWithTheirLearnerMakeNoSecondHistory(t *testing.T)
 	each(all, start)
 	showIfItSaves(t, c, first)
 }
+
+func TestAFalseWordBesideRestoredNotariesMakesNoSecondHistory(t *testing.T) {
+	c := startNotarized(t, testcluster.Options{Learners: 1})
+	all := votersAndNotaries(c)
+	rollBack := copyStoppedDisks(t, all)
+	each(all, start)
+	first := mustSave(t, c, "pay Alice", c.Learners...)
+	each(append(all, c.Learners...), (*testcluster.Node).Kill)
+	rollBack()
+	forget(t, c)
+	each(all, start)
+	c.Run(resume("--no-witnesses")...)
+	showIfItSaves(t, c, first)
+}
+
+func TestWithoutNotariesAVoterThatGoesBackWithItsMemoryForksNothingBesideAPeerThatWasAway(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
+	showIfItSaves(t, c, revertBesideAPeerThatWasAway(t, c))
+}

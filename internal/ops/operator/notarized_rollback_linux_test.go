@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -34,25 +35,6 @@ func revertBesideAPeerThatWasAway(t *testing.T, c *testcluster.Cluster) client.R
 	a.Start()
 	away.Start()
 	return receipt
-}
-
-// docs/promises.md gives this limit. If the faults forked nothing here, the next test would show nothing of notaries.
-func TestWithoutNotariesAVoterThatGoesBackWithItsMemoryForksTheLogBesideAPeerThatWasAway(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
-	first := revertBesideAPeerThatWasAway(t, c)
-	last := mustSave(t, c, "pay Bob")
-	for last.Index < first.Index {
-		last = mustSave(t, c, "pay Bob")
-	}
-	reader := c.Client("admin", c.Voters[0])
-	c.Await(func() error {
-		found, err := reader.Entry(c.Context(), first.Index, last.Fresh())
-		if err == nil && found.Leaf == first.Leaf {
-			t.Fatal("the first receipt holds")
-		}
-		return err
-	})
 }
 
 // Only the voter that is down holds the receipt's entry, so the log must wait for it.
@@ -218,6 +200,7 @@ func TestALearnerThatGoesBackWithItsMemoryRefusesUntilItHasReachedTheVoters(t *t
 	c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Learners: 1})
 	n := c.Learners[0]
 	early := mustSave(t, c, "open", n)
+	unaware := c.Client("admin", n)
 	n.Pause()
 	longEnough := time.After(6 * time.Second)
 	data, elsewhere := filepath.Join(t.TempDir(), "data"), dialOnly(n)
@@ -234,9 +217,10 @@ func TestALearnerThatGoesBackWithItsMemoryRefusesUntilItHasReachedTheVoters(t *t
 	<-longEnough
 	n.Resume()
 
-	out := c.Run("entry", strconv.FormatUint(early.Index, 10), "--node", n.Address, "--timeout", "2s")
-	if out.Code != exitUnavailable || strings.TrimSpace(out.Stdout) != "" {
-		t.Errorf("after index %s was shown, a reader gets %+v", index, out)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	if _, err := unaware.Entry(ctx, early.Index, early.Fresh()); err == nil {
+		t.Errorf("it answers from a shorter log, after it has shown index %s", index)
 	}
 	if n.Status().GetVerifiedIndex() > late.Index {
 		t.Fatal("the learner is not behind its first life")

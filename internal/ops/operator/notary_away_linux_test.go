@@ -11,13 +11,16 @@ import (
 	"time"
 
 	"tally/client"
+	"tally/internal/credentials/pki"
+	"tally/internal/notary/lease"
 	"tally/internal/ops/operator"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
 )
 
+// replaceTwo gives the word that b's notary is destroyed. That is false if the test brings it back.
 func replaceTwo(c *testcluster.Cluster) []string {
-	return resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)
+	return resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+c.Notaries[1].Reinstall().Address)
 }
 
 // mustSaveNothingAt needs a user from before the fault, since a later one would refuse an old epoch's receipt.
@@ -166,21 +169,62 @@ func TestANotaryAsksNobodyUntilTheUpgradeIsFinished(t *testing.T) {
 	})
 }
 
-func TestAResumeKeepsOneNotary(t *testing.T) {
+func TestAResumeKeepsTwoNotaries(t *testing.T) {
 	t.Parallel()
 	c := startNotarized(t, testcluster.Options{})
-	each(c.Notaries[:3], (*testcluster.Node).Kill)
-	each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
-	two := replaceTwo(c)
-	c.MustFail(exitVetoed, append(slices.Clone(two), "--without", "c"), "must keep its notary")
-	c.MustFail(exitVetoed, append(slices.Clone(two), "--notary", "c="+spareNotary(c, "c-notary-2").Address), "must keep its notary", "tally notary reset")
+	receipt := mustSave(t, c, "pay Alice")
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	each(c.Voters[:2], func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
+	a, b := "a="+spareNotary(c, "a-notary-2").Address, "b="+spareNotary(c, "b-notary-2").Address
+	mustRefuse := func(flags ...string) {
+		t.Helper()
+		c.MustFail(exitVetoed, resume(append(flags, "--no-witnesses")...), "must keep their notaries", "tally notary reset")
+	}
+	mustRefuse("--notary", a, "--notary", b)
+	mustRefuse("--notary", a, "--without", "b")
 
-	kept := c.Notaries[2]
-	kept.Wipe()
-	c.MustRun("notary", "reset", "--config", kept.Dir)
-	kept.Start()
-	c.MustRun(two...)
+	c.Notaries[2].Kill()
+	cutPower(t, c.Voters) // They have met no notary since, and still know the names.
+	each(c.Voters, func(n *testcluster.Node) { n.AwaitOwnAlarm("notary_unreachable") })
+	third := "c=" + c.Notaries[2].Reinstall().Address
+	mustRefuse("--notary", a, "--notary", b, "--notary", third)
+	c.MustRun(resume("--no-witnesses", "--notary", "a="+c.Notaries[0].Reinstall().Address, "--notary", b, "--notary", third)...)
 	c.MustRun("status", "--wait")
+	each(c.Voters, func(n *testcluster.Node) { mustHold(t, c, n, receipt) })
+}
+
+// The first run was cut short after it had given a a notary of a new name, at the old one's address.
+func TestTwoResumesReplaceNoMoreNotariesThanOne(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	next := c.AddNode("a-notary-2", pki.Notary)
+	next.Address = c.Notaries[0].Address
+	next.Start("--address", next.Address)
+	c.Voters[0].Kill()
+	appoint(t, c.Voters[0], next)
+	c.Voters[0].Start()
+	c.Voters[0].AwaitOwnAlarm("voter_unproven")
+	c.MustFail(exitVetoed, resume("--no-witnesses", "--notary", "b="+spareNotary(c, "b-notary-2").Address), "must keep their notaries")
+}
+
+// The voters take them by themselves, so the command is not told of any. The old ones might only be cut off.
+func TestAResumeOutlastsTheLeasesOfNotariesThatWereResetAtTheirAddresses(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	lost := time.Now()
+	each(c.Notaries[:2], (*testcluster.Node).Kill)
+	for _, n := range c.Notaries[:2] {
+		n.Wipe()
+		c.MustRun("notary", "reset", "--config", n.Dir)
+	}
+	each(c.Notaries[:2], start)
+	c.AwaitAlarm("", "resume_needed")
+	c.MustRun(resume("--no-witnesses")...)
+	if _, err := os.Stat(filepath.Join(c.Notaries[2].DataDir, "warned.json")); err != nil || time.Since(lost) < lease.Length {
+		t.Errorf("the log goes on after %v, and of the third notary's warning: %v", time.Since(lost), err)
+	}
+	mustSave(t, c, "pay Alice")
 }
 
 // Only a running log can list the new address, so the notaries cannot wait for that.

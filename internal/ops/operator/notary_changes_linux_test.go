@@ -93,8 +93,9 @@ func TestReplacedNotariesThatAreRevokedVouchForNoOldCopy(t *testing.T) {
 	each(c.Voters, (*testcluster.Node).Kill)
 	each(c.Voters, func(n *testcluster.Node) { copies = append(copies, testcluster.RawCopy(t, n.Dir)); reboot(t, n) })
 	each(c.Voters, start)
-	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun(replaceTwo(c)...)
 	c.MustRun("status", "--wait")
+	c.MustRun("notary", "replace", "b", "--with", spareNotary(c, "b-notary-2").Address) // Its present one has the old name.
 	each(old, func(n *testcluster.Node) { c.MustRun("credentials", "revoke", n.Name, "--dir", c.Dir) })
 	mustSave(t, c, "pay Alice")
 
@@ -122,7 +123,7 @@ func TestReplacedNotariesThatNeverHearOfItBeginNoSecondHistory(t *testing.T) {
 	var copies []func()
 	each(c.Voters, func(n *testcluster.Node) { copies = append(copies, testcluster.RawCopy(t, n.Dir)); reboot(t, n) })
 	each(c.Voters, start)
-	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun(replaceTwo(c)...)
 	mustSave(t, c, "pay Alice")
 
 	each(c.Voters, (*testcluster.Node).Kill)
@@ -141,7 +142,7 @@ func TestAResumeThatWasInterruptedAfterOneNewNotaryIsRunAgain(t *testing.T) {
 	receipt := mustSave(t, c, "pay Alice")
 	each(c.Notaries[:2], (*testcluster.Node).Kill)
 	c.AwaitAlarm("", "notaries_lost")
-	a, b := spareNotary(c, "a-notary-2"), spareNotary(c, "b-notary-2")
+	a, b := spareNotary(c, "a-notary-2"), c.Notaries[1].Reinstall()
 	c.Voters[0].Kill()
 	appoint(t, c.Voters[0], a) // The command's first step leaves it so.
 	c.Voters[0].Start()

@@ -81,12 +81,12 @@ func TestTwoWholeVotersGoOnAfterTheLossOfARegionAndOfANotary(t *testing.T) {
 		"its host": func(_ *testing.T, c *testcluster.Cluster) *testcluster.Node {
 			c.Notaries[1].Kill()
 			c.Voters[1].AwaitOwnAlarm("notary_unreachable")
-			return spareNotary(c, "b-notary-2")
+			return c.Notaries[1].Reinstall()
 		},
 		"its host, in a power cut": func(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
 			c.Notaries[1].Kill()
 			cutPower(t, c.Voters[:2])
-			return spareNotary(c, "b-notary-2")
+			return c.Notaries[1].Reinstall()
 		},
 		"its data, in a power cut": func(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
 			resetNotary(t, c, c.Notaries[1])

@@ -57,7 +57,7 @@ func (o *Operator) ReplaceNotary(ctx context.Context, seat, address string) (don
 		moved = o.onlyMoved(ctx, voter, address)
 		if err := syncs.check(others...); err != nil && !standsForNotary(voter, others) && !moved {
 			return fmt.Errorf("%w: nothing was changed, since both other voters must be voting, and %w\n"+
-				"If the log stands, and all three voters run, name a new notary for each that is lost for good: tally resume --never-restored --notary SEAT=ADDRESS", ErrUnreachable, err)
+				"If the log stands, and all three voters run, name another notary for each that is lost for good: tally resume --never-restored --notary SEAT=ADDRESS", ErrUnreachable, err)
 		}
 		return unlessSilent(o.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: address}))
 	})

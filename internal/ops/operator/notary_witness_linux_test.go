@@ -150,7 +150,7 @@ func mustHeedTheThirdNotary(t *testing.T, c *testcluster.Cluster) {
 	each(old, (*testcluster.Node).Kill)
 	restore := copyStoppedDisks(t, c.Voters)
 	each(c.Voters, start)
-	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun(replaceTwo(c)...)
 	c.MustRun("status", "--wait")
 	mustSave(t, c, "pay Alice")
 	each(c.Voters, (*testcluster.Node).Kill)
@@ -227,7 +227,7 @@ func TestTheThirdNotaryStopsTwoVotersThatGoBackWithTheirMemory(t *testing.T) {
 			each(two, (*testcluster.Node).Stop)
 			goBack := []func(){copyStoppedDisks(t, third), two[0].CopyWithMemory(), two[1].CopyWithMemory()}
 			each(c.Voters, start)
-			c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+			c.MustRun(replaceTwo(c)...)
 			c.MustRun("status", "--wait")
 			mustSave(t, c, "pay Alice")
 			each(c.Voters, (*testcluster.Node).Kill)
@@ -300,7 +300,7 @@ func mustStopTheirOwnVoters(t *testing.T, wayTo func(address string) string, oth
 	each(two, (*testcluster.Node).Stop)
 	goBack := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory()}
 	each(two, start)
-	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun(replaceTwo(c)...)
 	c.MustRun("status", "--wait")
 	epoch := mustSave(t, c, "pay Alice").Certificate.Epoch
 	first, err := verify.NewHistory(c.Genesis)
@@ -369,7 +369,7 @@ func mustStopTwoRevokedVoters(t *testing.T, startSound func(*testcluster.Cluster
 	goBack := []func(){two[0].CopyWithMemory(), two[1].CopyWithMemory()}
 	each(slices.Concat(old, two), func(n *testcluster.Node) { goBack = append(goBack, testcluster.RawCopy(t, n.Dir)) }) // with ca.pem and the log
 	each(two, start)
-	c.MustRun(resume("--no-witnesses", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)...)
+	c.MustRun(replaceTwo(c)...)
 	sitting := []*testcluster.Node{c.Voters[2]}
 	for _, n := range two {
 		next := c.AddNode(n.Name+"2", pki.Voter)

@@ -49,7 +49,7 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 	if err := r.checkBeforeNewNotaries(ctx, cluster, lacking); err != nil {
 		return err
 	}
-	kept, err := r.keptNotaries(cluster, lacking)
+	plan, err := r.planReplacement(ctx, cluster, lacking)
 	if err != nil {
 		return err
 	}
@@ -57,13 +57,12 @@ func (r *resumption) replaceLostNotaries(ctx context.Context, cluster Cluster) e
 		r.found.Needed, r.found.NewNotaries = true, lacking
 		return errRehearsed
 	}
-	if err := r.shutOutOldNotaries(ctx, cluster, lacking, kept); err != nil {
+	if err := r.shutOutSilentNotaries(ctx, cluster, lacking, plan.warned); err != nil {
 		return err
 	}
-	seat := slices.Min(slices.Collect(maps.Keys(lacking)))
-	voter, _ := cluster.holderOf(seat) // checkEach has found it.
+	voter, _ := cluster.holderOf(plan.seat) // checkEach has found it.
 	r.appointed = true
-	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[seat], ForPermit: true})
+	return r.appoint(ctx, voter, &tallyv1.AppointNotaryRequest{Address: lacking[plan.seat], ForPermit: true})
 }
 
 // goesOn reports that two voters sign. A voter's state shows only later that its notary is silent, or is a new one that lacks its record.
@@ -135,7 +134,7 @@ func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
 		shown := link.GetVouches() || link.GetMarked()
 		if r.Without != "" && voter.Seat != r.Without && link != nil && r.Notaries[voter.Seat] == "" && (!shown || voter.notarysSilence() != "") {
 			return fmt.Errorf("%w: %w from a notary that vouches for the disk of %s, so no seat can be left out: %s\n"+
-				"Bring that notary back, or else seat %s. If its data is lost for good, name a new or reset one with --notary %s=ADDRESS",
+				"Bring that notary back, or else seat %s. If it is lost for good, start it again under its name after tally notary reset, and add --notary %s=ADDRESS",
 				ErrVetoed, ErrUnreachable, voter.Name, cmp.Or(voter.notarysSilence(), "it is new, or has lost its data, or knows that this disk has"), r.Without, voter.Seat)
 		}
 		if problem := voter.notarysSilence(); problem != "" && voter.Seat != r.Without {
@@ -143,7 +142,7 @@ func (r *resumption) checkNotariesAnswer(cluster Cluster) error {
 		}
 	}
 	if len(silent) > 0 {
-		return fmt.Errorf("%w from the notaries of:%s\nStart them. For each that is lost for good, start another, and add --notary SEAT=ADDRESS", ErrUnreachable, strings.Join(silent, ""))
+		return fmt.Errorf("%w from the notaries of:%s\nStart them. For each that is lost for good, start it on a fresh host after tally notary reset, and add --notary SEAT=ADDRESS", ErrUnreachable, strings.Join(silent, ""))
 	}
 	return nil
 }

@@ -89,7 +89,7 @@ func TestARefusedResumeAppointsNoNotary(t *testing.T) {
 				cutPower(t, c.Voters)
 			}
 			c.AwaitAlarm("", "notaries_lost")
-			install := resume("--timeout", "3s", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+spareNotary(c, "b-notary-2").Address)
+			install := resume("--timeout", "3s", "--notary", "a="+spareNotary(c, "a-notary-2").Address, "--notary", "b="+c.Notaries[1].Reinstall().Address)
 			c.AwaitFailure(exitVetoed, install, "learners answered")
 			c.AwaitFailure(exitVetoed, append(install, "--dry-run"), "learners answered")
 			each(append(c.Learners, c.Notaries[:2]...), start)
@@ -104,7 +104,7 @@ func TestAResumeJudgesDisksAndNotariesBeforeItAppointsAny(t *testing.T) {
 	each(c.Notaries[:2], (*testcluster.Node).Kill)
 	each(c.Voters, func(n *testcluster.Node) { n.Kill(); n.Start("--mark-dir", testcluster.MemoryDir(t)) })
 	c.AwaitAlarm("", "notaries_lost")
-	first, second := spareNotary(c, "a-notary-2").Address, spareNotary(c, "b-notary-2").Address
+	first, second := spareNotary(c, "a-notary-2").Address, c.Notaries[1].Reinstall().Address
 	install := func(address string, flags ...string) []string {
 		return resume(append(flags, "--no-witnesses", "--notary", "a="+first, "--notary", "b="+address)...)
 	}

@@ -72,15 +72,16 @@ func TestOneLearnersWordLastsForAllThePermitsOfAnOutage(t *testing.T) {
 	seen := s.newest()
 	s.cutAllPower(nil)
 	s.pass(time.Second)
-	testify(seen, s.machines...)
-	// The first voter is left with no word that is near the end, and the second comes back with another key.
-	if !s.runUntil(s.now+3*time.Second, func() bool { return s.machines[a].core.Disk().Unattended }) {
+	first := s.machines[a]
+	testify(seen, first)
+	if !s.runUntil(s.now+3*time.Second, func() bool { return first.core.Disk().Unattended }) {
 		t.Fatal("there is no permit")
 	}
-	s.machines[a].step(func(consensus.Clock) { s.machines[a].core.Attend(rollback.Attendance{}) })
+	// The first voter is left with no word that is near the end, and the second comes back with another key.
+	first.step(func(consensus.Clock) { first.core.Attend(rollback.Attendance{}) })
 	s.machines[b].crash()
 	s.pass(time.Second)
-	testify(verify.Certificate{Tail: verify.Tail{Time: s.trueTime()}}, s.machines[b])
+	testify(seen, s.machines[b:]...)
 	s.wantReceipts(5*time.Second, s.machines...)
 }
 

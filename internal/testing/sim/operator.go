@@ -72,9 +72,8 @@ func (w *world) resume(m *machine) {
 	}
 	w.note("permits", len(named))
 	w.callRoll(named, current, members.Epoch)
+	w.keepTwoNotaries(named, members)
 	for _, o := range named {
-		seat, _ := members.SeatOf(o.identity)
-		w.retireOldNotaries(o, members.Seats[seat].Key)
 		if o.elsewhere && !o.core.Disk().Proven {
 			w.note("old hosts switched off", o.identity)
 			o.standby.reboot()

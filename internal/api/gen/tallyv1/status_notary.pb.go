@@ -167,6 +167,12 @@ type NotaryLink struct {
 	Away bool `protobuf:"varint,14,opt,name=away,proto3" json:"away,omitempty"`
 	// For how long the voter has had no exchange with the notary.
 	SilentSeconds float64 `protobuf:"fixed64,15,opt,name=silent_seconds,json=silentSeconds,proto3" json:"silent_seconds,omitempty"`
+	// The name of the notary that the voter was given, if it knows that.
+	AppointedName string `protobuf:"bytes,16,opt,name=appointed_name,json=appointedName,proto3" json:"appointed_name,omitempty"`
+	// The voter has been given this notary in place of the one that its log lists.
+	Reappointed bool `protobuf:"varint,17,opt,name=reappointed,proto3" json:"reappointed,omitempty"`
+	// Set if the voter's listed key is bound to a notary of another id, as after a reset: for how long it has had no exchange with that one.
+	LeftSeconds   *float64 `protobuf:"fixed64,18,opt,name=left_seconds,json=leftSeconds,proto3,oneof" json:"left_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +305,27 @@ func (x *NotaryLink) GetSilentSeconds() float64 {
 	return 0
 }
 
+func (x *NotaryLink) GetAppointedName() string {
+	if x != nil {
+		return x.AppointedName
+	}
+	return ""
+}
+
+func (x *NotaryLink) GetReappointed() bool {
+	if x != nil {
+		return x.Reappointed
+	}
+	return false
+}
+
+func (x *NotaryLink) GetLeftSeconds() float64 {
+	if x != nil && x.LeftSeconds != nil {
+		return *x.LeftSeconds
+	}
+	return 0
+}
+
 var File_tally_v1_status_notary_proto protoreflect.FileDescriptor
 
 const file_tally_v1_status_notary_proto_rawDesc = "" +
@@ -313,7 +340,7 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12!\n" +
 	"\fnewest_rules\x18\a \x01(\x04R\vnewestRules\x12\x16\n" +
 	"\x06awaits\x18\b \x01(\tR\x06awaits\x12+\n" +
-	"\x11revocations_index\x18\t \x01(\x04R\x10revocationsIndex\"\xa2\x03\n" +
+	"\x11revocations_index\x18\t \x01(\x04R\x10revocationsIndex\"\xa4\x04\n" +
 	"\n" +
 	"NotaryLink\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
@@ -330,7 +357,11 @@ const file_tally_v1_status_notary_proto_rawDesc = "" +
 	"\x06marked\x18\v \x01(\bR\x06marked\x12\x18\n" +
 	"\aassured\x18\r \x01(\bR\aassured\x12\x12\n" +
 	"\x04away\x18\x0e \x01(\bR\x04away\x12%\n" +
-	"\x0esilent_seconds\x18\x0f \x01(\x01R\rsilentSecondsJ\x04\b\f\x10\rB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
+	"\x0esilent_seconds\x18\x0f \x01(\x01R\rsilentSeconds\x12%\n" +
+	"\x0eappointed_name\x18\x10 \x01(\tR\rappointedName\x12 \n" +
+	"\vreappointed\x18\x11 \x01(\bR\vreappointed\x12&\n" +
+	"\fleft_seconds\x18\x12 \x01(\x01H\x00R\vleftSeconds\x88\x01\x01B\x0f\n" +
+	"\r_left_secondsJ\x04\b\f\x10\rB Z\x1etally/internal/api/gen/tallyv1b\x06proto3"
 
 var (
 	file_tally_v1_status_notary_proto_rawDescOnce sync.Once
@@ -362,6 +393,7 @@ func file_tally_v1_status_notary_proto_init() {
 	if File_tally_v1_status_notary_proto != nil {
 		return
 	}
+	file_tally_v1_status_notary_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
