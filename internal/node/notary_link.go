@@ -96,6 +96,7 @@ func (l *notaryLink) run(ctx context.Context) error {
 	var probing sync.WaitGroup
 	defer probing.Wait()
 	probing.Go(func() { l.keepChanging(ctx) })
+	probing.Go(func() { l.endWarnedEpochs(ctx) })
 	probing.Go(func() {
 		for ; ctx.Err() == nil; wait.Tick(ctx, notaryEvery) {
 			if n := l.notaries.Load(); n != nil {

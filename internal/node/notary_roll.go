@@ -18,6 +18,7 @@ import (
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/base/jsonfile"
 	"tally/internal/base/wait"
+	"tally/internal/consensus"
 	"tally/internal/credentials/enrol"
 	"tally/internal/credentials/pki"
 	"tally/internal/notary"
@@ -255,4 +256,28 @@ func (l *notaryLink) askEpoch(ctx context.Context) (epoch verify.Epoch, err erro
 		return epoch, errors.New("neither a notary nor a mark vouches for it")
 	}
 	return epoch, nil
+}
+
+// endWarnedEpochs ends an epoch in which the log goes on though this voter's notary was warned, as after a resume that was given up.
+// The warning would otherwise fail every roll call until some voter happened to take a new key.
+func (l *notaryLink) endWarnedEpochs(ctx context.Context) {
+	const every = 2 * time.Second
+	var warned verify.Tail // the log's end when the notary last said so
+	for wait.Sleep(ctx, every) {
+		n, now, before := l.notaries.Load(), l.node.voter.Status(), warned
+		warned = verify.Tail{}
+		if n == nil || n.inUse() != n.appointed || l.node.rules() < verify.SixthRules || now.State != consensus.StateVoting {
+			continue
+		}
+		epoch := now.Membership.Epoch
+		if newest, err := l.askEpoch(ctx); err != nil || newest <= epoch {
+			continue
+		}
+		if warned = now.Certified; before == (verify.Tail{}) || before.Epoch != warned.Epoch || before == warned {
+			continue
+		}
+		if err := l.node.voter.EndEpoch(epoch); err != nil {
+			l.node.Logger.Warn("this voter cannot end the epoch of which its notary was warned", "cause", err)
+		}
+	}
 }

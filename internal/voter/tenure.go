@@ -44,13 +44,27 @@ func (v *Voter) sayRetired() {
 // Move has the voters list the address in this voter's settings. A membership takes a new address only with a new key,
 // so this voter asks for one, and votes under its present key until that is listed.
 func (v *Voter) Move() error {
+	return v.rekey(
+		func(c *consensus.Core) (bool, error) { return c.MayMove(v.cfg.Address) },
+		func(c *consensus.Core, key rollback.Key) error { return c.AskMove(v.cfg.Address, key) })
+}
+
+// EndEpoch has a proven voter ask for a new key under its present record, unless the epoch is over.
+func (v *Voter) EndEpoch(epoch verify.Epoch) error {
+	return v.rekey(
+		func(c *consensus.Core) (bool, error) { return c.MayRekey() && c.Membership().Epoch == epoch, nil },
+		(*consensus.Core).AskKey)
+}
+
+// rekey asks for the pending key or a new one, if that is needed.
+func (v *Voter) rekey(isNeeded func(*consensus.Core) (bool, error), askFor func(*consensus.Core, rollback.Key) error) error {
 	v.tenure.moving.Lock()
 	defer v.tenure.moving.Unlock()
 	s := v.session.Load()
 	var needed bool
 	var key rollback.Key
 	err := s.ask(func(c *consensus.Core) (err error) {
-		needed, err = c.MayMove(v.cfg.Address)
+		needed, err = isNeeded(c)
 		key = s.pendingKey()
 		return err
 	})
@@ -62,7 +76,7 @@ func (v *Voter) Move() error {
 			return err
 		}
 	}
-	return s.ask(func(c *consensus.Core) error { return c.AskMove(v.cfg.Address, key) })
+	return s.ask(func(c *consensus.Core) error { return askFor(c, key) })
 }
 
 // pendingKey needs the session's lock.

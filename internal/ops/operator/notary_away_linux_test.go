@@ -3,6 +3,7 @@ package operator_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"tally/internal/ops/operator"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/testcluster"
+	"tally/verify"
 )
 
 // replaceTwo gives the word that b's notary is destroyed. That is false if the test brings it back.
@@ -104,6 +106,33 @@ func TestTheKeptNotaryTellsOfAResumeWhoseEndItNeverSaw(t *testing.T) {
 	each(votersAndNotaries(c), start)
 	mustSaveNothingAt(t, c, unaware, first)
 	each(two, func(n *testcluster.Node) { awaitNotaryProblem(c, n, "has begun to replace notaries") })
+}
+
+// abandonResume leaves a cluster as a command does that is cut short between its warning and its first appointment. The old notaries then come back.
+func abandonResume(t *testing.T, c *testcluster.Cluster) (warned verify.Epoch) {
+	t.Helper()
+	epoch := mustSave(t, c, "pay Alice").Certificate.Epoch
+	each(c.Notaries[1:], (*testcluster.Node).Kill)
+	warning := fmt.Sprintf(`{"cluster": %q, "epoch": %d}`, c.Genesis.ID(), epoch)
+	testkit.Must(t, os.WriteFile(filepath.Join(c.Notaries[0].DataDir, "warned.json"), []byte(warning), 0o600))
+	each(c.Notaries[1:], func(n *testcluster.Node) { reboot(t, n); n.Start() })
+	return epoch
+}
+
+func TestAWarningOfAResumeThatWasGivenUpHoldsUpNoLaterRollCall(t *testing.T) {
+	t.Parallel()
+	c := startNotarized(t, testcluster.Options{})
+	epoch := abandonResume(t, c)
+	awaitNotaryProblem(c, c.Voters[1], "has begun to replace notaries")
+	c.MustRun(resume("--no-witnesses")...)
+	cutPower(t, c.Notaries[1:2])
+	c.Await(func() error {
+		if mustSave(t, c, "pay Bob").Certificate.Epoch == epoch {
+			return errors.New("the epoch of the warning goes on")
+		}
+		return nil
+	})
+	c.MustRun("status", "--wait")
 }
 
 func TestANotaryWhoseProcessRestartsAsksNobody(t *testing.T) {

@@ -153,6 +153,7 @@ func (r *resumption) shutOut(ctx context.Context, cluster Cluster, silent float6
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout(ctx))
 	defer cancel()
 	for _, address := range kept {
+		r.warned = true
 		if _, err := service(r.http, address).WarnNotary(ctx, &tallyv1.WarnNotaryRequest{Epoch: cluster.Epoch}); err != nil {
 			return explain(address, err)
 		}

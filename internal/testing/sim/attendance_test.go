@@ -79,7 +79,7 @@ func TestOneLearnersWordLastsForAllThePermitsOfAnOutage(t *testing.T) {
 	}
 	// The first voter is left with no word that is near the end, and the second comes back with another key.
 	first.step(func(consensus.Clock) { first.core.Attend(rollback.Attendance{}) })
-	s.machines[b].crash()
+	s.reboot(s.machines[b])
 	s.pass(time.Second)
 	testify(seen, s.machines[b:]...)
 	s.wantReceipts(5*time.Second, s.machines...)
