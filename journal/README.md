@@ -64,6 +64,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-notary-that-was-away](a-notary-that-was-away.md) | A notary's lease, and why notaries are required | **In part replaced.** New clusters [on loopback](fewer-modes.md) have them too. |
 | [a-reboot-while-a-site-is-down](a-reboot-while-a-site-is-down.md) | Why two voters cannot go on after it, with [the patch that forks](a-reboot-while-a-site-is-down.two-assured.patch) | |
 | [silence-is-no-witness](silence-is-no-witness.md) | Why a start on the notaries' word waits for a learner | |
+| [two-kept-notaries](two-kept-notaries.md) | Why a resume replaces one notary at most, and what a false word can still do | |
 | [catch-up-by-the-feed](catch-up-by-the-feed.md) | Why a lagging voter fetches certified blocks | |
 | [a-laggards-source](a-laggards-source.md) | Which source it picks | |
 | [retiring-and-moving](retiring-and-moving.md) | Refusing a retired voter, and changing an address | |

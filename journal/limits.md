@@ -78,6 +78,10 @@ A model that wrote none of them tried each, by reasoning alone, and looked for a
 | [stolen-keys-1](bugs/stolen-keys-1.md): keys that evolve are not worth it, since the thief can forge any later entry anyway | For balances that is so: voters stamp the callers' names, so a false continuation reaches any state. For evidence it is not. With such keys, an old receipt would still prove itself after a theft. Today a judge who is shown two must ask a node for a proof up to a recent certificate. | The cost argument is **narrower** than it was put. It stands for whoever can reach the cluster, or has kept one later certificate. |
 | The same | A handover every week, or an erased key for each slot under a tree of keys. The first only shortens the span. The second needs a new certificate in four languages and an erasure in every sync, which a snapshot or a flash translation layer undoes. | Possible, and not built. The limit says so. |
 
+### The forks that were called limits
+
+Three of these arguments fell when the forks were listed as bugs. The log may [wait for a learner](silence-is-no-witness.md), a resume may [refuse to replace two notaries](two-kept-notaries.md), and a learner may [refuse after a suspension](bugs/suspended-learner.md). [A false word](bugs/false-word.md) was tried again, and stands.
+
 ## The contradictions of e0dc65d7's manual
 
 A model listed fifteen.
