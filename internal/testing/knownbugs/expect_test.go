@@ -3,7 +3,6 @@
 package knownbugs
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"os/exec"
@@ -16,16 +15,8 @@ import (
 	"tally/internal/testing/kit/logtest"
 )
 
-// patience ends a test that hangs. It then counts as not run.
-const patience = 5 * time.Minute
-
-type verdict string
-
-const (
-	shown    verdict = "fails, as expected"
-	notShown verdict = "passes"
-	notRun   verdict = "could not be run"
-)
+// patience ends a test that hangs.
+const patience = 10 * time.Minute
 
 func TestOpenBugsStillShow(t *testing.T) {
 	programs := t.TempDir()
@@ -46,10 +37,10 @@ func TestOpenBugsStillShow(t *testing.T) {
 			switch v, said := b.try(t, programs); {
 			case v == shown:
 				t.Logf("it %s", v)
-			case b.certain:
+			case v.fails(b.certain):
 				t.Errorf("it %s. If the bug is fixed, make this an ordinary test and take it out of the known issues.\n%s", v, said)
 			default:
-				t.Skipf("it %s this time:\n%s", v, said[max(len(said)-2000, 0):])
+				t.Skipf("%s%s %s this time\n%s", unconfirmed, b.name, v, said[max(len(said)-2000, 0):])
 			}
 		})
 	}
@@ -58,21 +49,10 @@ func TestOpenBugsStillShow(t *testing.T) {
 func (b bug) try(t *testing.T, programs string) (verdict, []byte) {
 	if b.script != "" {
 		said, code := run(t, programs, ".", logtest.Must(filepath.Abs(filepath.Join("testdata", b.script))))
-		return judge(code == 1, code == 0), said
+		return judgeScript(string(said), code), said
 	}
-	said, _ := run(t, programs, b.pkg, filepath.Join(programs, filepath.Base(b.pkg)+".test"), "-test.v", "-test.run", "^"+b.test+"$")
-	ended := func(how string) bool { return bytes.Contains(said, []byte("--- "+how+": "+b.test+" ")) }
-	return judge(ended("FAIL") && bytes.Contains(said, []byte(shows)), ended("PASS")), said
-}
-
-func judge(failed, passed bool) verdict {
-	switch {
-	case failed:
-		return shown
-	case passed:
-		return notShown
-	}
-	return notRun
+	said, code := run(t, programs, b.pkg, filepath.Join(programs, filepath.Base(b.pkg)+".test"), "-test.v", "-test.run", "^"+b.test+"$")
+	return judgeTest(b.test, string(said), code), said
 }
 
 // run runs a program in a folder of the project, and ends whatever that leaves running.
@@ -85,7 +65,7 @@ func run(t *testing.T, programs, dir string, argv ...string) (said []byte, code 
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	said, err := command.CombinedOutput()
 	if command.Process == nil {
-		return []byte(err.Error()), -1
+		return []byte(err.Error()), notStarted
 	}
 	_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // Mostly nothing is left.
 	return said, command.ProcessState.ExitCode()

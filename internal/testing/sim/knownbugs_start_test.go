@@ -59,13 +59,26 @@ func TestTheLogGoesOnWithinAMinuteOfAPowerCutOnSaturatedHosts(t *testing.T) {
 	}
 }
 
-// In each, a voter that has gone back asks for its next notary's key, and is refused. That key is then listed, while only one peer is assured.
+// A voter that has gone back asks for its next notary's key, and is refused by the old one. Only one peer is assured.
+// The operator's resume then lets that key be listed, which voids the permit.
 func TestTheLogGoesOnAfterAVoterLosesTheKeyOfItsNextNotary(t *testing.T) {
-	for _, seed := range []uint64{740008424, 740090377} {
-		if r := Run(seed, NotarisedSitting, nil); r.Promise == "liveness" {
-			knownbugs.Show(t, "seed %d: %s", seed, r.Detail)
-		} else if r.Promise != "" {
-			t.Fatalf("seed %d: %s: %s", seed, r.Promise, r.Detail)
-		}
-	}
+	s := newNotarised(t)
+	m, old := s.machines[a], s.machines[a].notary
+	image := m.takeImage()
+	s.pass(100 * ms)
+	s.haltAll()
+	s.machines[c].notary.restart()
+	s.reboot(s.machines[b])
+	s.reboot(s.machines[c])
+	s.pass(100 * ms)
+	old.gone, m.off = true, false
+	m.revertTo(image)
+	s.changeNotary(m)
+	s.pass(30 * ms)
+	switchOn(s.machines[b], s.machines[c])
+	s.pass(300 * ms)
+	old.gone = false
+	s.pass(time.Second)
+	s.resume(s.machines[b])
+	s.showUnlessItGoesOn()
 }
