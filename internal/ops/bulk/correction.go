@@ -111,10 +111,12 @@ func during(b ledger.PastBatch, entries []uint64) bool {
 // compare gives a [repeat] if the file may correct a batch, and lacks a reference under which that may have paid a new line.
 func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 	newestEqual := c.equals[len(c.equals)-1]
-	// A made reference changes with its line's accounts and amount, so any line of that name may be a paid one.
-	byName := len(c.madeFor) > 0 && during(b, c.booked) || c.madeFor[b.Name] != 0 && !b.Unsent
+	byName, err := c.mayHaveName(ctx, b)
+	if err != nil {
+		return err
+	}
 	// A batch whose refused lines have all been paid since is as complete as one that had none.
-	recent := (b.Unsent || !b.Settled) && c.logTime.Sub(time.UnixMilli(b.PaidBy)) < recentFor
+	recent := (b.Unsent || !b.Settled) && c.isRecent(b)
 	shares := during(b, c.tried)
 	// The payment of a line that was booked before is older than the batch, and the ledger may have lost its note.
 	mayHaveEqual := newestEqual > b.Began || b.Unlisted > 0 || b.Repeated > 0 && (newestEqual != 0 || shares)
@@ -156,6 +158,36 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 		}
 		return nil
 	})
+}
+
+func (c *correction) isRecent(b ledger.PastBatch) bool {
+	return c.logTime.Sub(time.UnixMilli(b.PaidBy)) < recentFor
+}
+
+// mayHaveName says that a batch may have paid another copy of the file's original.
+// A made reference changes with its line's accounts and amount, so any new line of that name may be a paid one.
+func (c *correction) mayHaveName(ctx context.Context, b ledger.PastBatch) (bool, error) {
+	switch {
+	case len(c.madeFor) == 0:
+		return false, nil
+	case during(b, c.booked), c.madeFor[b.Name] != 0 && !b.Unsent:
+		return true, nil
+	case b.Unsent, !c.isRecent(b), b.Unlisted >= b.Booked: // The rest of a batch with unsent lines has new references of its name.
+		return false, nil
+	}
+	first, err := c.listBooked(ctx, b.Name, b.Unlisted, b.Unlisted+1)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := c.Cluster.WithPatience(ctx, c.Patience)
+	defer cancel()
+	paid, err := c.commandAt(ctx, first[0].Entry)
+	if errors.Is(err, client.ErrPruned) { // Nothing ties it to the file.
+		return false, nil
+	}
+	_, reference := ledger.Unwrap(paid)
+	name, _, made := bulkfile.CutMadeReference(reference.Text)
+	return made && c.madeFor[name] != 0, err
 }
 
 // lackingLines gives the entries of a batch's booked lines that are not in the file. It gives none if the file is exactly the batch's rest.

@@ -106,6 +106,8 @@ func TestALineThatIsChangedInTheOriginalIsNotPaidOnTopOfItsCopy(t *testing.T) {
 		w.want(w.madeFor("may", "second", w.job("", "1,2,7 1,3,9 1,4,1"), 17), "ok, 1 booked, 2 before")
 		w.want(w.madeFor("june", "june", w.job("", "1,2,7"), 7), "ok, 1 booked")
 		w.want(w.madeFor("june", "june-2", w.job("", "1,5,7"), 7), "may be a changed form")
+		w.want(w.madeFor("july", "third", w.job("", "1,6,7"), 7), "ok, 1 booked")
+		w.want(w.madeFor("july", "fourth", w.job("", "1,6,8"), 8), "may be a changed form")
 		w.wantPaid(2, 14)
 	})
 }
