@@ -91,8 +91,12 @@ func TestLegsKeepTheirReferencesHoweverTheirFileIsSorted(t *testing.T) {
 
 func TestEqualLinesOfDifferentDatesKeepTheirReferences(t *testing.T) {
 	const header, first, second = "from,to,amount,date\n", "1,2,5,2027-01-05\n", "1,2,5,2027-01-06\n"
-	if got, want := withReferences(t, header+second+first, "may", Format{Total: "10"}), withReferences(t, header+first+second, "may", Format{Total: "10"}); !slices.Equal(got, want) {
-		t.Errorf("%q, want %q", got, want)
+	for _, rows := range []string{first + second, second + first} {
+		var out strings.Builder
+		testkit.Must(t, logtest.Must(Read("in", strings.NewReader(header+rows), Format{Total: "10", KeepText: true})).WriteWithReferences(&out, "may"))
+		if !strings.Contains(out.String(), `-1",`+first) {
+			t.Error(&out)
+		}
 	}
 }
 
