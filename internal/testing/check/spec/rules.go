@@ -209,7 +209,8 @@ func (l *Ledger) legs(legs []Leg) Code {
 	}
 	for i, number := range checked {
 		l.leg = firstLeg[number]
-		net, code := credits[number]-debits[number], OK
+		var code Code
+		net := credits[number] - debits[number]
 		if taken[number] > 0 && slices.Index(checked, number) == i {
 			code = l.mandated(number, taken[number])
 			if net < 0 {
