@@ -116,7 +116,7 @@ func TestAVoterWhoseJournalHasBridgesCatchesUpAndKeepsItsVotes(t *testing.T) {
 
 func TestASuccessorKeepsVotesPastAGapThatAnySourceFills(t *testing.T) {
 	nowhere := filepath.Join(t.TempDir(), "none")
-	fromSnapshot := func(s *successor.Survivor) { s.IDs = &successor.RecentIDs{First: s.Size()} }
+	fromSnapshot := func(s *successor.Survivor) { s.IDs, s.Stretch = &successor.RecentIDs{First: s.Size()}, nil }
 	for name, test := range map[string]func(*bridged){
 		"the archive": func(b *bridged) {
 			b.fenceWith(b.Voters[2], b.archive, nil)
