@@ -52,7 +52,7 @@ func (n *node) open(ctx context.Context) (err error) {
 	}); err != nil {
 		return err
 	}
-	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Searched: n.runs.Searched, Budget: n.budget, Stages: &n.stages, ServeOutdated: n.ServeOutdated}
+	serving := api.Config{Replica: n.replica, Fetch: n.keeper.FetchWhole, Searched: n.runs.Searched, NeedsSecond: n.runs.NeedsSecond, Budget: n.budget, Stages: &n.stages, ServeOutdated: n.ServeOutdated}
 	if n.isVoter() {
 		if n.notary, err = n.openNotaryLink(); err != nil {
 			return err

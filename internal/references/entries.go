@@ -2,6 +2,7 @@ package references
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -91,6 +92,26 @@ func (s *Search) Parse(command []byte) error {
 	}
 	return nil
 }
+
+// SecondedID is the id of a search's entry which says that a second voter has made the same search. It takes that voter's own
+// encoding, so a search that has changed since does not match it.
+func SecondedID(unixMilli int64, repeated []byte) verify.ID {
+	sum := sha256.Sum256(repeated)
+	return verify.NewID(unixMilli, [10]byte(sum[:]))
+}
+
+// Seconded reports whether a search's entry has that id.
+func Seconded(e verify.Entry) bool { return e.ID == SecondedID(e.ID.Time(), e.Command) }
+
+// Verdict is what a voter makes of another's search.
+type Verdict int
+
+// A voter signs only a search that has Passed.
+const (
+	Undecided Verdict = iota // it has yet to be repeated
+	Passed                   // two voters have made it
+	Refuted
+)
 
 // Expired reports whether a run may have left memory since a batch was made, so that the ledger could not judge its references.
 // A search says when that can happen. A batch that lacks one was made before the first run, and is good until the log has a claim.

@@ -23,7 +23,11 @@ func (s *session) sealIfDue() {
 		return
 	}
 	defer s.sealing.Unlock()
-	b := s.voter.sealSearched(s.voter.intake.take())
+	s.submit(s.voter.sealSearched(s.voter.intake.take()), windowFull)
+}
+
+// submit gives the core a batch. It needs sealing.
+func (s *session) submit(b sealed, windowFull bool) {
 	if windowFull {
 		s.mu.Lock()
 		refused := b.judge(func(i int) error { return s.roomFor(b.run, i) })

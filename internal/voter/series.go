@@ -7,7 +7,10 @@ import (
 )
 
 // Series is commands that must not overtake each other. Once one has been refused, none of the rest gets into a batch.
-type Series struct{ broken atomic.Bool }
+type Series struct {
+	broken atomic.Bool
+	aside  int // how many of them wait for a second voter's search; guarded by the intake's mu
+}
 
 // ErrBehindRefusal is the answer to those. It is an ErrFull, since they are to be sent again.
 var ErrBehindRefusal = fmt.Errorf("%w: an earlier command of its series was refused", ErrFull)

@@ -50,6 +50,28 @@ func (b *Batch) Take(other *Batch) {
 	other.reset()
 }
 
+// divide parts the streams that have no chosen entries from those that have. A stream stays whole, so that one refusal covers all its commands.
+func (b *Batch) divide(chosen func([]verify.Entry) bool) (parts [2]Batch) {
+	partOf, from := map[*Stream]int{}, 0
+	for _, o := range b.origins {
+		if chosen(b.entries[from : from+o.count]) {
+			partOf[o.stream] = 1
+		}
+		from += o.count
+	}
+	from = 0
+	for _, o := range b.origins {
+		part, to := &parts[partOf[o.stream]], from+o.count
+		part.entries, part.sums = append(part.entries, b.entries[from:to]...), append(part.sums, b.sums[from:to]...)
+		part.origins, part.cost = append(part.origins, o), part.cost+o.cost
+		if len(b.waits) > 0 {
+			part.waits = append(part.waits, b.waits[from:to]...)
+		}
+		from = to
+	}
+	return parts
+}
+
 // Full reports that the batch should be passed before more is added.
 func (b *Batch) Full() bool { return len(b.entries) >= batchEntries || b.cost >= batchCost }
 

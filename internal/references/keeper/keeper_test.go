@@ -12,7 +12,6 @@ import (
 	"tally/internal/net/transport"
 	"tally/internal/references"
 	"tally/internal/references/referencestest"
-	"tally/internal/references/runs"
 	"tally/internal/replica"
 	"tally/internal/storage/disk"
 	testkit "tally/internal/testing/kit"
@@ -79,15 +78,15 @@ func TestAVoterThatLacksRunsRefusesOnlyWhatTheyBearOn(t *testing.T) {
 func TestTheSecondVoterRefutesASearchThatMissesAReference(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		_, whole, wiped := twoVoters(t)
+		_, whole, _ := twoVoters(t)
 		sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
 		var s references.Search
 		testkit.Must(t, s.Parse(sound))
 		s.Found = nil
-		if whole.Refutes("b", sound) || wiped.Refutes("b", sound) || whole.alarms(t) != "" {
+		if whole.Check(searchOfB(sound)) != references.Passed || whole.alarms(t) != "" {
 			t.Error("a true search was refuted")
 		}
-		if !whole.Refutes("b", s.Append(nil)) || whole.alarms(t) != "search_refuted" {
+		if whole.Check(searchOfB(s.Append(nil))) != references.Refuted || whole.alarms(t) != "search_refuted" {
 			t.Error("a false search has passed")
 		}
 		if blame := whole.settleDispute(t.Context()); !strings.Contains(blame.Error(), "has not said which") {
@@ -143,32 +142,6 @@ func TestTheAlarmFollowsAStepInTheLoadWhileRunsAreKeptForGood(t *testing.T) {
 	if err := fill(4400, 100); err == nil {
 		t.Error("three years at 100 a second have filled the memory unnoticed")
 	}
-}
-
-func TestAFalseSearchThatAWipedVoterHadToPassIsFoundOutOnceItHasTheRuns(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		for _, honest := range []bool{true, false} {
-			b, whole, wiped := twoVoters(t)
-			sound, _ := whole.Search(referencestest.Note("ann", 0).Append(nil))
-			var s references.Search
-			if testkit.Must(t, s.Parse(sound)); !honest {
-				s.Found = nil
-			}
-			if wiped.Refutes("b", s.Append(nil)) {
-				t.Fatal("a voter with no runs has refuted a search")
-			}
-			for _, run := range b.Catalog().Runs {
-				wiped.checkAgain(t.Context(), b.Catalog())
-				testkit.Must(t, wiped.folder.Save(runs.IDOf(run), logtest.Must(whole.folder.Read(t.Context(), runs.IDOf(run), copyRate))))
-				wiped.index(t.Context(), b.Catalog())
-			}
-			wiped.checkAgain(t.Context(), b.Catalog())
-			if alarms := wiped.alarms(t); (alarms == "search_refuted") == honest || len(wiped.unchecked.take()) > 0 {
-				t.Errorf("of a search that was true (%v), the alarms are %q, or it still waits", honest, alarms)
-			}
-		}
-	})
 }
 
 func TestAVoterWithNoMemoryForItsFiltersGoesOnWithoutThem(t *testing.T) {

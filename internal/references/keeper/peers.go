@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 const (
 	askFile   = 1 // then the file's name
 	askSearch = 2 // then a search with nothing found
+	askReach  = 3 // then a run's number; the answer is the first from there on that the node cannot search
 
 	maxRequest = 2 << 20
 
@@ -57,6 +59,8 @@ func (k *Keeper) answer(conn *transport.Conn, ask byte, rest []byte) error {
 		}
 	case ask == askSearch && wanted.Parse(rest) == nil:
 		k.asReader(ctx, func() { answer = new(k.folder.Repeat(&wanted, queryPatience)).Append(nil) })
+	case ask == askReach && len(rest) == 8:
+		answer = binary.BigEndian.AppendUint64(nil, k.reach(binary.BigEndian.Uint64(rest)))
 	}
 	return frame.Write(conn, answer)
 }
@@ -74,6 +78,8 @@ func (p patient) Read(b []byte) (int, error) {
 	return p.Conn.Read(b)
 }
 
+var errNoAnswer = errors.New("it has no sound copy, or is busy")
+
 func call(ctx context.Context, conn *transport.Conn, silence time.Duration, ask byte, rest []byte) ([]byte, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := cmp.Or(conn.SetDeadline(time.Now().Add(silence)), frame.Write(conn, append([]byte{ask}, rest...))); err != nil {
@@ -81,7 +87,7 @@ func call(ctx context.Context, conn *transport.Conn, silence time.Duration, ask 
 	}
 	answer, err := frame.Read(patient{conn, silence}, nil, runs.MaxSize)
 	if err == nil && len(answer) == 0 {
-		err = errors.New("it has no sound copy, or is busy")
+		err = errNoAnswer
 	}
 	return answer, err
 }
@@ -118,24 +124,33 @@ func (k *Keeper) searchByTwo(ctx context.Context, wanted *references.Search) ref
 
 // searchAt has one voter make a search. If it cannot, that lists nothing.
 func (k *Keeper) searchAt(ctx context.Context, seat verify.Seat, wanted *references.Search) (s references.Search) {
-	ctx, cancel := context.WithTimeout(ctx, queryPatience+time.Second)
+	request := *wanted
+	request.Found = nil
+	answer, _ := k.askVoter(ctx, seat, askSearch, request.Append(nil))
+	_ = s.Parse(answer) // After an error it lists nothing.
+	return s
+}
+
+// askVoter makes a short request. A voter that is reached may still give an empty answer.
+func (k *Keeper) askVoter(ctx context.Context, seat verify.Seat, ask byte, rest []byte) (answer []byte, reached bool) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	ask := func(conn *transport.Conn) bool {
-		answer, err := call(ctx, conn, queryPatience+time.Second, askSearch, wanted.Append(nil))
-		if err != nil || conn.Peer.Name != seat.Identity || s.Parse(answer) != nil {
+	try := func(conn *transport.Conn) bool {
+		got, err := call(ctx, conn, askPatience, ask, rest)
+		if err != nil && !errors.Is(err, errNoAnswer) || conn.Peer.Name != seat.Identity {
 			_ = conn.Close()
 			return false
 		}
 		k.idle.put(conn)
+		answer = got
 		return true
 	}
-	if conn := k.idle.take(seat.Identity); conn != nil && ask(conn) {
-		return s
+	if conn := k.idle.take(seat.Identity); conn != nil && try(conn) {
+		return answer, true
 	}
-	if conn, err := k.cfg.Dial(ctx, seat.Address); err == nil {
-		ask(conn)
-	}
-	return s
+	conn, err := k.cfg.Dial(ctx, seat.Address)
+	reached = err == nil && try(conn)
+	return answer, reached
 }
 
 // idleConns keeps the newest few connections for the next searches.

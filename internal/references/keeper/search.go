@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tally/internal/references"
+	"tally/internal/replica"
 	"tally/machine"
 	"tally/verify"
 )
@@ -16,11 +17,14 @@ const (
 	searchPatience = 50 * time.Millisecond
 	checkPatience  = 10 * time.Millisecond
 	queryPatience  = 2 * time.Second
+	askPatience    = queryPatience + time.Second // for another voter's
 )
 
 const (
 	// leastLifeMS is the least time that a search must have left for its batch to be ordered in.
 	leastLifeMS = 1000
+	// usualLifeMS is what a search is given if this voter has the runs for it. The rest of a run's grace lets the others index it.
+	usualLifeMS = 2 * leastLifeMS
 	// safePrefixes keep a search within an entry's limit, though each prefix finds a payment and its returns.
 	safePrefixes = 8192
 	// maxUnstored bounds the rows that wait in every node's memory for two voters to write them.
@@ -31,51 +35,81 @@ const (
 var (
 	errNotWhole = errors.New("this voter cannot look up old references until it has all its runs; send the command to another, under the same id")
 	errUnread   = errors.New("this voter could not look up the command's reference just now; send it again under the same id")
+	errNoSecond = errors.New("no second voter can look up old references just now; send the command again under the same id")
 	errUnstored = errors.New("no two voters have written the newest runs of references, so no further ones are taken; send the command again under the same id")
 )
 
 // need is the prefixes of one entry: those up to end that no earlier one has.
 type need struct{ entry, end int }
 
+// draft is a search, and the entries that it is for.
+type draft struct {
+	references.Search
+	made     bool
+	count    int
+	needs    []need
+	prefixes []references.Prefix
+	why      error // an entry is left out whose prefixes the search does not list
+}
+
 // Search implements voter.Searcher.
 func (k *Keeper) Search(entries []byte) (search []byte, refused []error) {
+	d := k.draft(entries)
+	return d.finish()
+}
+
+func (k *Keeper) draft(entries []byte) (d draft) {
 	view := k.cfg.View()
 	c := view.Runs
 	if c == nil {
-		return nil, nil
+		return d
 	}
-	count, needs, prefixes := needsOf(c.Keys, entries)
-	if len(needs) == 0 {
-		return nil, nil
-	}
-	refuse := func(n need, why error) {
-		if refused == nil {
-			refused = make([]error, count)
-		}
-		refused[n.entry] = why
+	if d.count, d.needs, d.prefixes = needsOf(c.Keys, entries); len(d.needs) == 0 {
+		return d
 	}
 	if unstored(c) > maxUnstored {
-		for _, n := range needs {
-			refuse(n, errUnstored)
-		}
-		return nil, refused
+		d.why = errUnstored
+		return d
 	}
-	s, why := k.folder.Search(c.First, slices.Clone(prefixes), searchPatience), errUnread
-	if s.Size() > verify.MaxPayload {
-		s = k.folder.Search(c.First, slices.Clone(prefixes[:min(len(prefixes), safePrefixes)]), searchPatience)
+	next := k.sharedReach(needed(view, usualLifeMS))
+	d.Search, d.made, d.why = k.folder.SearchBefore(c.First, next, slices.Clone(d.prefixes), searchPatience), true, errUnread
+	if d.Size() > verify.MaxPayload {
+		d.Search = k.folder.SearchBefore(c.First, next, slices.Clone(d.prefixes[:min(len(d.prefixes), safePrefixes)]), searchPatience)
 	}
-	if s.Until = c.KeptUntil(s.Next, view.Time, view.EntryTime); s.Until < view.Time+leastLifeMS {
+	if d.Until = c.KeptUntil(d.Next, view.Time, view.EntryTime); d.shortLived(view) {
 		// What is left is commands of owners that have nothing in any sealed run.
-		s, why = references.Search{Until: c.KeptUntil(c.Next(), view.Time, view.EntryTime)}, errNotWhole
+		d.Search, d.why = references.Search{Until: c.KeptUntil(c.Next(), view.Time, view.EntryTime)}, errNotWhole
 	}
+	return d
+}
+
+func (d *draft) shortLived(now *replica.View) bool { return d.Until < now.Time+leastLifeMS }
+
+func (d *draft) finish() (search []byte, refused []error) {
 	start := 0
-	for _, n := range needs {
-		if slices.ContainsFunc(prefixes[start:n.end], func(p references.Prefix) bool { return !s.Lists(p) }) {
-			refuse(n, why)
+	for _, n := range d.needs {
+		if !d.made || slices.ContainsFunc(d.prefixes[start:n.end], func(p references.Prefix) bool { return !d.Lists(p) }) {
+			if refused == nil {
+				refused = make([]error, d.count)
+			}
+			refused[n.entry] = d.why
 		}
 		start = n.end
 	}
-	return s.Append(nil), refused
+	if !d.made {
+		return nil, refused
+	}
+	return d.Append(nil), refused
+}
+
+// needed is the first run that stays in memory for some time after a view. A search must have all before it.
+func needed(view *replica.View, lifeMS int64) uint64 {
+	c := view.Runs
+	next := c.Resident
+	for next < c.Next() && c.Runs[next-c.First].Stored() && c.Runs[next-c.First].Until < view.Time+lifeMS {
+		next++
+	}
+	return next
 }
 
 func needsOf(keys references.Keys, entries []byte) (count int, needs []need, prefixes []references.Prefix) {
@@ -101,22 +135,6 @@ func unstored(c *references.Catalog) (rows int) {
 	return rows
 }
 
-// Refutes implements voter.Searcher. What this voter lacks, or cannot read in time, it takes on the other's word:
-// otherwise one wiped voter and one that is down would stop the log. It checks those later.
-func (k *Keeper) Refutes(seat string, search []byte) bool {
-	var s references.Search
-	if s.Parse(search) != nil {
-		return false // The ledger takes it for no search at all.
-	}
-	whole, err := k.folder.Verify(&s, checkPatience)
-	if err != nil {
-		k.dispute.Store(&dispute{seat: seat, search: s, cause: err, at: time.Now(), outcome: "ignores that batch"})
-	} else if !whole {
-		k.unchecked.add(uncheckedSearch{seat, s})
-	}
-	return err != nil
-}
-
 // Searched gives a query with all that the runs have for it. A node that lacks them needs two voters that find the same:
 // a client takes two voters' equal answers for true, and both must not come from one disk.
 func (k *Keeper) Searched(ctx context.Context, caller machine.Caller, query []byte) ([]byte, error) {
@@ -125,16 +143,13 @@ func (k *Keeper) Searched(ctx context.Context, caller machine.Caller, query []by
 	if c == nil {
 		return query, nil
 	}
-	wanted := references.Search{First: c.First, Next: c.Resident, Prefixes: c.Keys.OfQuery(nil, caller, query)}
-	for wanted.Next < c.Next() && c.Runs[wanted.Next-c.First].Stored() && c.Runs[wanted.Next-c.First].Until < view.Time+leastLifeMS {
-		wanted.Next++ // It may leave memory before the ledger is asked.
-	}
+	wanted := references.Search{First: c.First, Next: needed(view, leastLifeMS), Prefixes: c.Keys.OfQuery(nil, caller, query)}
 	if len(wanted.Prefixes) == 0 || wanted.Next == wanted.First {
 		return query, nil
 	}
 	slices.Sort(wanted.Prefixes)
 	wanted.Prefixes = slices.Compact(wanted.Prefixes)
-	ctx, cancel := context.WithTimeout(ctx, queryPatience+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
 	var s references.Search
 	k.asReader(ctx, func() {

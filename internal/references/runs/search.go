@@ -3,7 +3,9 @@ package runs
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,9 +32,14 @@ func reach(indexes []*index, next uint64) uint64 {
 // Search looks for prefixes in the runs from first on, up to the first gap. It reorders them. The search lists
 // only those that it could look for everywhere: not one whose page is damaged, or is not read within patience.
 func (f *Folder) Search(first uint64, prefixes []references.Prefix, patience time.Duration) references.Search {
+	return f.SearchBefore(first, math.MaxUint64, prefixes, patience)
+}
+
+// SearchBefore is Search without the runs from next on.
+func (f *Folder) SearchBefore(first, next uint64, prefixes []references.Prefix, patience time.Duration) references.Search {
 	slices.Sort(prefixes)
 	indexes := *f.indexes.Load()
-	return f.lookUp(indexes, references.Search{First: first, Next: reach(indexes, first), Prefixes: slices.Compact(prefixes)}, patience)
+	return f.lookUp(indexes, references.Search{First: first, Next: min(next, reach(indexes, first)), Prefixes: slices.Compact(prefixes)}, patience)
 }
 
 // Repeat makes a search in exactly the runs of another. It lists nothing unless it has them all.
@@ -143,5 +150,12 @@ func (f *Folder) Verify(s *references.Search, patience time.Duration) (whole boo
 			return false, fmt.Errorf("it gives a row for the key %x, which run %d does not have", key, there.Run)
 		}
 	}
-	return len(s.Prefixes) == 0 || len(own.Prefixes) == len(s.Prefixes) && reach(indexes, s.First) >= s.Next, nil
+	if len(s.Prefixes) == 0 {
+		return true, nil
+	}
+	whole = len(own.Prefixes) == len(s.Prefixes) && reach(indexes, s.First) >= s.Next
+	if whole && !slices.Equal(own.Found, s.Found) {
+		return false, errors.New("it gives a row that none of its runs has")
+	}
+	return whole, nil
 }
