@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"testing"
 
 	"tally/internal/references"
@@ -60,5 +61,37 @@ func TestACutSkipsAReferenceWithNoSearchOnceARunIsClaimed(t *testing.T) {
 	}
 	if top = c.expand(top, Value{Now: 8000, Closes: true, Next: Plan{Boots: [seats]Boot{3, 5}}}); !top.order.takes(3) {
 		t.Error("the seat's next lane is stopped too")
+	}
+}
+
+func TestASearchLastsUntilARunIsClaimed(t *testing.T) {
+	t.Parallel()
+	madeAt := func(ms int64) verify.Entry {
+		return verify.Entry{Kind: verify.KindSearch, Command: (&references.Search{Until: ms + references.GraceMS, IfClaimed: true}).Append(nil)}
+	}
+	claim, o := verify.Entry{Kind: verify.KindRun}, order{}
+	for _, slot := range []struct {
+		what    string
+		now     int64
+		entries []verify.Entry
+		taken   bool
+	}{
+		{"a claim whose time is not kept", 2000, []verify.Entry{claim}, true},
+		{"a search from before that", 10_000, []verify.Entry{madeAt(1000)}, false},
+		{"a search that has waited long", 90_000, []verify.Entry{madeAt(10_001)}, true},
+		{"one with a claim in its batch", 90_000, []verify.Entry{madeAt(10_001), claim}, false},
+		{"a claim", 91_000, []verify.Entry{claim}, true},
+		{"a search from before it, within the grace", 95_999, []verify.Entry{madeAt(91_000)}, true},
+		{"the same after the grace", 96_000, []verify.Entry{madeAt(91_000)}, false},
+		{"a search from after it", 200_000, []verify.Entry{madeAt(91_001)}, true},
+	} {
+		c, l := &Core{window: newWindow(60_000)}, &link{order: o, tail: verify.Tail{Time: slot.now}}
+		if c.expandBatch(l, batchOf(1, 1, slot.entries...)) != slot.taken {
+			t.Errorf("%s is taken: %v", slot.what, !slot.taken)
+		}
+		o = must(parseOrder(l.order.after(verify.Hash{}, Value{}, [seats]uint64{}, [seats]Name{}).encode()))
+	}
+	if raw := o.encode(); hex.EncodeToString(raw[len(raw)-9:]) != "21"+"0000000000016378" {
+		t.Errorf("the ordering state is %x", raw)
 	}
 }

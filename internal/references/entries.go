@@ -2,6 +2,7 @@ package references
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -15,6 +16,9 @@ import (
 type Search struct {
 	// Until is the log time from which a cut skips the batch, since a run from Next on may have left memory.
 	Until int64
+	// IfClaimed spares it unless the log has had a claim since GraceMS before Until. A run that is not stored leaves memory
+	// only after one, so such a search lasts however slow the log is. It takes rules 7.
+	IfClaimed bool
 	// The runs from First were searched, and Next is the first that was not.
 	First, Next uint64
 	Prefixes    []Prefix // ascending
@@ -55,7 +59,11 @@ func (s *Search) Size() int { return 3*8 + 4 + prefixSize*len(s.Prefixes) + 4 + 
 // Append encodes the search.
 func (s *Search) Append(to []byte) []byte {
 	w := wire.Writer(slices.Grow(to, s.Size()))
-	w.I64(s.Until)
+	if s.IfClaimed {
+		w.I64(-s.Until)
+	} else {
+		w.I64(s.Until)
+	}
 	w.U64(s.First)
 	w.U64(s.Next)
 	w.U32(uint32(len(s.Prefixes)))
@@ -74,6 +82,7 @@ func (s *Search) Append(to []byte) []byte {
 func (s *Search) Parse(command []byte) error {
 	r := wire.NewReader(command)
 	*s = Search{Until: r.I64(), First: r.U64(), Next: r.U64(), Prefixes: s.Prefixes[:0], Found: s.Found[:0]}
+	s.Until, s.IfClaimed = max(s.Until, -s.Until), s.Until < 0
 	for range r.Count(prefixSize) {
 		s.Prefixes = append(s.Prefixes, Prefix(r.U64()))
 	}
@@ -113,15 +122,41 @@ const (
 	Refuted
 )
 
+// Claims is what the voters' ordering state knows of the log's claims.
+type Claims struct {
+	Any bool
+	// Last is a log time after which there has been none. It is zero, and not kept, until the first search with IfClaimed.
+	Last int64
+}
+
+// Note follows a claim.
+func (c *Claims) Note(logTime int64) {
+	if c.Any = true; c.Last != 0 {
+		c.Last = logTime
+	}
+}
+
 // Expired reports whether a run may have left memory since a batch was made, so that the ledger could not judge its references.
 // A search says when that can happen. A batch that lacks one was made before the first run, and is good until the log has a claim.
-func Expired(batch verify.Run, logTime int64, claimed bool) bool {
-	if batch.Len() > 0 && batch.Kind(0) == verify.KindSearch {
-		search := batch.Command(0)
-		return len(search) >= 8 && logTime >= int64(binary.BigEndian.Uint64(search))
+func (c *Claims) Expired(batch verify.Run, logTime int64) bool {
+	if batch.Len() == 0 || batch.Kind(0) != verify.KindSearch {
+		return c.Any && has(batch, func(i int) bool { return batch.Kind(i) == verify.KindCommand && Concerns(batch.Command(i)) })
 	}
-	for i := 0; claimed && i < batch.Len(); i++ {
-		if batch.Kind(i) == verify.KindCommand && Concerns(batch.Command(i)) {
+	search := batch.Command(0)
+	if len(search) < 8 {
+		return false
+	}
+	until := int64(binary.BigEndian.Uint64(search))
+	if until >= 0 {
+		return logTime >= until
+	}
+	until, c.Last = -until, cmp.Or(c.Last, logTime)
+	return logTime >= until && (c.Last >= until-GraceMS || has(batch, func(i int) bool { return batch.Kind(i) == verify.KindRun }))
+}
+
+func has(batch verify.Run, chosen func(i int) bool) bool {
+	for i := range batch.Len() {
+		if chosen(i) {
 			return true
 		}
 	}

@@ -76,11 +76,18 @@ func (k *Keeper) draft(entries []byte) (d draft) {
 	if d.Size() > verify.MaxPayload {
 		d.Search = k.folder.SearchBefore(c.First, next, slices.Clone(d.prefixes[:min(len(d.prefixes), safePrefixes)]), searchPatience)
 	}
-	if d.Until = c.KeptUntil(d.Next, view.Time, view.EntryTime); d.shortLived(view) {
+	if d.date(view, d.Next); d.shortLived(view) {
 		// What is left is commands of owners that have nothing in any sealed run.
-		d.Search, d.why = references.Search{Until: c.KeptUntil(c.Next(), view.Time, view.EntryTime)}, errNotWhole
+		d.Search, d.why = references.Search{}, errNotWhole
+		d.date(view, c.Next())
 	}
 	return d
+}
+
+// date has the search expire before a run may leave memory.
+func (d *draft) date(view *replica.View, number uint64) {
+	run, _ := view.Runs.Run(number)
+	d.Until, d.IfClaimed = view.Runs.KeptUntil(number, view.Time, view.EntryTime), !run.Stored() && view.Facts.Rules() >= verify.SeventhRules
 }
 
 func (d *draft) shortLived(now *replica.View) bool { return d.Until < now.Time+leastLifeMS }
@@ -138,29 +145,34 @@ func unstored(c *references.Catalog) (rows int) {
 // Searched gives a query with all that the runs have for it. A node that lacks them needs two voters that find the same:
 // a client takes two voters' equal answers for true, and both must not come from one disk.
 func (k *Keeper) Searched(ctx context.Context, caller machine.Caller, query []byte) ([]byte, error) {
-	view := k.cfg.View()
-	c := view.Runs
-	if c == nil {
-		return query, nil
+	searched, next := query, uint64(0)
+	// A slow search may outlast a run's last second in memory, and is then made again.
+	for view := k.cfg.View(); view.Runs != nil && needed(view, leastLifeMS) > next; view = k.cfg.View() {
+		c := view.Runs
+		wanted := references.Search{First: c.First, Next: needed(view, leastLifeMS), Prefixes: c.Keys.OfQuery(nil, caller, query)}
+		if len(wanted.Prefixes) == 0 || wanted.Next == wanted.First {
+			break
+		}
+		slices.Sort(wanted.Prefixes)
+		wanted.Prefixes = slices.Compact(wanted.Prefixes)
+		s := k.searchForReader(ctx, &wanted)
+		if !answers(&s, &wanted) {
+			return nil, errors.New("older references are on the voters' disks, and no two voters could search them and agree just now")
+		}
+		searched, next = c.Keys.Searched(query, &s), s.Next
 	}
-	wanted := references.Search{First: c.First, Next: needed(view, leastLifeMS), Prefixes: c.Keys.OfQuery(nil, caller, query)}
-	if len(wanted.Prefixes) == 0 || wanted.Next == wanted.First {
-		return query, nil
-	}
-	slices.Sort(wanted.Prefixes)
-	wanted.Prefixes = slices.Compact(wanted.Prefixes)
+	return searched, nil
+}
+
+func (k *Keeper) searchForReader(ctx context.Context, wanted *references.Search) (s references.Search) {
 	ctx, cancel := context.WithTimeout(ctx, askPatience)
 	defer cancel()
-	var s references.Search
 	k.asReader(ctx, func() {
-		if s = k.folder.Search(wanted.First, slices.Clone(wanted.Prefixes), queryPatience); !answers(&s, &wanted) {
-			s = k.searchByTwo(ctx, &wanted)
+		if s = k.folder.Search(wanted.First, slices.Clone(wanted.Prefixes), queryPatience); !answers(&s, wanted) {
+			s = k.searchByTwo(ctx, wanted)
 		}
 	})
-	if !answers(&s, &wanted) {
-		return nil, errors.New("older references are on the voters' disks, and no two voters could search them and agree just now")
-	}
-	return c.Keys.Searched(query, &s), nil
+	return s
 }
 
 // asReader makes a reader's search, unless ctx ends first. Few are under way at once, so that readers take little of a voter's disk or connections.

@@ -105,7 +105,7 @@ func (k *Keeper) SearchWithSecond(ctx context.Context, entries []byte) (search, 
 	d := k.draft(entries)
 	if len(d.Prefixes) > 0 && d.First < d.Next {
 		repeated = k.repeatedElsewhere(ctx, &d.Search, "")
-		if repeated == nil || d.shortLived(k.cfg.View()) {
+		if repeated == nil || !d.IfClaimed && d.shortLived(k.cfg.View()) {
 			repeated, d.made, d.why = nil, false, errNoSecond // With no search, the batch's other commands cannot expire.
 		}
 	}

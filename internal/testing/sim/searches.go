@@ -39,7 +39,7 @@ func (w *world) searched(entries []verify.Entry) []verify.Entry {
 	switch choice := s.rand.IntN(100); {
 	case w.calm:
 	case choice < 20:
-		search := references.Search{Until: w.trueTime() + s.rand.Int64N(300)}
+		search := references.Search{Until: w.trueTime() + s.rand.Int64N(300), IfClaimed: choice < 5}
 		entries = slices.Insert(entries, 0, verify.Entry{Kind: verify.KindSearch, Command: search.Append(nil)})
 	case choice < 22:
 		entries = append(entries, verify.Entry{Kind: verify.KindRun})
@@ -79,7 +79,7 @@ func (t *truth) checkSearches(before, tail verify.Tail) {
 			continue
 		}
 		t.w.result.Stats["searches logged"]++
-		if references.Expired(t.log[index], before.Time, false) {
+		if new(references.Claims).Expired(t.log[index], before.Time) {
 			t.w.fail("references", "the search at index %d had expired", index)
 		}
 	}
