@@ -188,7 +188,8 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [running-time](running-time.md) | Why no leap of the log's time is charged to a hold | |
 | [wrong-payments-that-remain](wrong-payments-that-remain.md) | The wrong payments that the ledger cannot stop, and the fixes that were considered | |
 | [converting-at-the-upgrade](converting-at-the-upgrade.md) | Converting old references and holds once | |
-| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory, and [the patch that measured it](references-that-last.measure.patch) | |
+| [references-that-last](references-that-last.md) | Keeping every reference at full rate, with only filters in memory, and [the patch that measured it](references-that-last.measure.patch) | **In part replaced.** [Two voters make each search](two-voters-make-each-search.md). |
+| [two-voters-make-each-search](two-voters-make-each-search.md) | Signing no search on one voter's word, without stopping other commands | |
 | [approvals](approvals.md) | Why a command waits as a hash, and each way around the rule | |
 | [settlement-cycles](settlement-cycles.md) | Netting a range of the log, proving it, and settling it once | |
 | [iso-20022](iso-20022.md) | Paying a pain.001 as lines of a batch, reading XML on many cores, and camt.053 | |

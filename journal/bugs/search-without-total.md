@@ -4,5 +4,5 @@
 - **How it showed.** 10 were returned of a payment of 5, after a search that had the payment's row and not the row of its total.
 - **Cause.** A payment with no returns has no such row either.
 - **Fix.** The payment's row in a run has a bit that says that it has a total. Without that total the return is `too_old`.
-- **Not covered.** A search that invents a row, or shows an older one. Totals that stay in memory would end that, but need a bound that refuses returns. [references.md](../../docs/references.md) states the limit.
+- **Not covered.** A search that invents a row, or shows an older one. Totals that stay in memory would end that, but need a bound that refuses returns. [A second voter](false-search-passed.md) now stops those.
 - **Test.** `TestAFalseSearchReturnsNothingTwice` failed without the bit.
