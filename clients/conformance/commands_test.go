@@ -46,7 +46,7 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 		for _, step := range [][2]string{
 			{"admin", `"define": {"asset": "EUR", "decimals": 2}`},
 			{"admin", `"open": {"account": 0, "issuing": true, "asset": "EUR"}`},
-			{"admin", `"open": {"account": 10, "count": 2, "owner": "alice", "asset": "EUR", "amount": 9007199254740993, "from": 0}`},
+			{"admin", `"open": {"account": 10, "count": 2, "owner": "alice", "asset": "EUR", "amount": 9007199254740993, "from": 0}, ` + named("funds")},
 			{"admin", `"open": {"account": 20, "owner": "carol", "to_be_invited": true}`},
 			{"admin", `"reserve": {"first": 30, "last": 18446744073709551615, "owner": "bob"}`},
 			{"bob", `"open": {"account": 18446744073709551615, "asset": "EUR"}`},
@@ -61,7 +61,7 @@ func TestEveryCommandIsLoggedAsItsFieldsSay(t *testing.T) {
 			{"alice", `"transfer": {"from": 2, "to": 3, "amount": 25}, "reference": {"text": "undated"}`},
 			{"bob", `"return": {"submitter": "alice", "payment_reference": "undated", "from": 2, "to": 3, "paid": 25, "amount": 25}, "reference": {"text": "timed", "date": "2026-01-05T09:30:00.25+02:00"}`},
 			{"alice", `"hold": {"from": 10, "to": 11, "amount": 9, "timeout": "1h30m0.5s", "payee": "alice", "asset": "EUR"}, ` + named("h1")},
-			{"alice", `"post": {"hold_reference": "h1", "amount": 4, "asset": "EUR"}`},
+			{"alice", `"post": {"hold_reference": "h1", "amount": 4, "asset": "EUR"}, ` + named("p1")},
 			{"alice", `"hold": {"from": 2, "to": 3, "amount": 9, "timeout": "8784h"}, ` + named("h2")},
 			{"alice", `"post": {"hold_reference": "h2", "placer": "alice", "amount": 9}, ` + named("p2")},
 			{"alice", `"hold": {"from": 2, "to": 3, "amount": 9, "timeout": "900000ms"}, ` + named("h3")},
@@ -118,9 +118,14 @@ func TestACommandEndsAsAPaymentDoes(t *testing.T) {
 			t.Errorf("the hold gives %+v, and then %+v", first, again)
 		}
 
-		post := request{Op: "execute", Command: logtest.Must(proto.Marshal(fields(`{"post": {"hold_reference": "order", "amount": 5}}`))), Under: client.NewID().String()}
-		if once, twice := d.must(alice.do(post)), d.must(alice.do(post)); once.Index != twice.Index {
-			t.Errorf("two tries under one id are the entries %d and %d", once.Index, twice.Index)
+		post := request{Op: "execute", Command: logtest.Must(proto.Marshal(fields(`{"post": {"hold_reference": "order", "amount": 5}, "reference": {"text": "paid"}}`))), Under: client.NewID().String()}
+		once, twice := d.must(alice.do(post)), d.must(alice.do(post))
+		if once.Index != twice.Index || twice.Duplicate {
+			t.Errorf("two tries under one id give %+v and %+v", once, twice)
+		}
+		post.Under = "" // as after a crash
+		if again := d.must(alice.do(post)); !again.Duplicate || again.Index != once.Index {
+			t.Errorf("a resend of the post in entry %d gives %+v", once.Index, again)
 		}
 		d.wantError("a void of what is posted", alice.execute(fields(`{"void": {"hold_reference": "order"}}`)), refused, "no_hold")
 		d.wantError("a member's freeze", alice.execute(fields(`{"freeze": {"account": 3}}`)), refused, "denied")
@@ -146,13 +151,14 @@ func TestACommandThatCouldNeverBeBookedIsNotSent(t *testing.T) {
 		`"hold": {"from": 2, "to": 3, "amount": 1}` + named,
 		`"hold": {"from": 2, "to": 3, "amount": 1, "timeout": "3d"}` + named,
 		`"hold": {"from": 2, "to": 3, "amount": 1, "timeout": "8785h"}` + named,
-		`"post": {"hold_reference": "h"}`,
+		`"post": {"hold_reference": "h"}` + named,
+		`"post": {"hold": 57, "hold_reference": "h", "amount": 1}` + named,
 		`"void": {}`,
 		`"void": {"hold_reference": "h"}, "after": 5`,
 		`"mandate": {"account": 2, "name": "bob"}` + named,
 		`"mandate": {"account": 2, "name": "bob+till", "limit": 1}` + named,
 		`"return": {"submitter": "bob", "payment_reference": "p", "from": 3, "to": 2, "amount": 1}` + named,
-		`"open": {"account": 9, "amount": 5}`,
+		`"open": {"account": 9, "amount": 5}` + named,
 		`"open": {"account": 9, "from": 2}`,
 		fmt.Sprintf(`"open": {"account": %d, "count": 2}`, uint64(math.MaxUint64)),
 		`"freeze": {}`,
@@ -160,12 +166,21 @@ func TestACommandThatCouldNeverBeBookedIsNotSent(t *testing.T) {
 		`"approver": {"account": 2, "threshold": 5, "timeout": "1h"}`,
 		`"approve": {"entry": 5, "submitter": "bob"}, "freeze": {"account": 2}`,
 		`"reject": {}`,
-		`"settle": {"since": 5, "until": 5, "prepared": 9}`,
+		`"settle": {"since": 5, "until": 5, "prepared": 9}` + named,
 		`"prepare": {"since": 0, "until": 5, "transfers": [{"from": 2, "to": 3, "amount": 1, "payee": "bob"}]}`,
 		`"define": {"asset": "EUR", "decimals": 258}`,
 		`"reserve": {"first": 18446744073709551615, "last": 1}`,
 		`"begin_run": {"batch": "b", "run": 1, "file": "AAEC"}`,
 		`"close_batch": {"batch": "b"}` + named,
+	}
+	moving := []string{
+		`"transfer": {"from": 2, "to": 3, "amount": 1}`,
+		`"legs": {"transfers": [{"from": 2, "to": 3, "amount": 1}]}`,
+		`"hold": {"from": 2, "to": 3, "amount": 1, "timeout": "1h"}`,
+		`"post": {"hold_reference": "h", "amount": 1}`,
+		`"return": {"submitter": "bob", "payment_reference": "p", "from": 3, "to": 2, "paid": 1, "amount": 1}`,
+		`"open": {"account": 9, "from": 2, "amount": 5}`,
+		`"settle": {"since": 0, "until": 5, "prepared": 9}`,
 	}
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{})
@@ -174,8 +189,42 @@ func TestACommandThatCouldNeverBeBookedIsNotSent(t *testing.T) {
 			d.wantError(text, alice.execute(fields("{"+text+"}")), invalid, "")
 		}
 		if d.language != "go" { // The Go client never goes on under a new id by itself.
-			d.wantError("a transfer with no reference", alice.execute(fields(`{"transfer": {"from": 2, "to": 3, "amount": 1}}`)), invalid, "")
+			for _, text := range moving {
+				d.wantError(text+" with no reference", alice.execute(fields("{"+text+"}")), invalid, "")
+			}
 		}
 		d.must(alice.execute(fields(`{"transfer": {"from": 2, "to": 3, "amount": 1}` + named + `}`))) // A refusal in the log would displace it.
+	})
+}
+
+func TestANumberInATextIsPlainDigits(t *testing.T) {
+	places := []string{
+		`"transfer": {"from": "2", "to": "3", "amount": %q}`,
+		`"transfer": {"from": "2", "to": %q, "amount": "1"}`,
+		`"legs": {"transfers": [{"from": "2", "to": "3", "amount": "1"}, {"from": "2", "to": "3", "amount": %q}]}`,
+		`"return": {"submitter": "bob", "paymentReference": "p", "from": "3", "to": "2", "paid": %q, "amount": "1"}`,
+		`"open": {"account": "9", "count": %q}`,
+		`"runLine": {"run": %q, "turn": "1"}, "freeze": {"account": "2"}`,
+		`"after": %q, "freeze": {"account": "2"}`,
+	}
+	odd := []string{"12.00", "1.000", "9007199254740993.0", "1e3", "1_000", "1,000", "0x10", "0b11", "+12", " 12", "12\n", "١٢", ""}
+	inEachLanguage(t, func(t *testing.T, d *driver) {
+		if d.language == "java" {
+			t.Skip("it takes a number only as a long")
+		}
+		b := startBank(t, testcluster.Options{})
+		alice := d.connect(b.UserDir("alice"))
+		execute := func(place, number string) answer {
+			return alice.do(request{Op: "execute", Fields: fmt.Sprintf(`{`+place+`, "reference": {"text": "1e3"}, "memo": "12.00"}`, number)})
+		}
+		for _, place := range places {
+			for _, number := range odd {
+				d.wantError(fmt.Sprintf(place, number), execute(place, number), invalid, "")
+			}
+		}
+		d.must(execute(places[0], "1200"))
+		if got := d.must(alice.balance(alices)).Account.Balance; got != funds-1200 {
+			t.Errorf("alice has %d", got)
+		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"tally/client"
@@ -66,6 +67,11 @@ func (d *goDriver) serve(r request) answer {
 	case "execute":
 		var fields tallyv1.LedgerCommand
 		testkit.Must(d.t, proto.Unmarshal(r.Command, &fields))
+		if text := []byte(r.Fields); len(text) > 0 { // as the JSON API and a file are read
+			if err := errors.Join(ledgerfields.CheckDigits(text), protojson.Unmarshal(text, &fields)); err != nil {
+				return answer{Error: invalid, Message: err.Error()}
+			}
+		}
 		command, err := ledgerfields.Read(&fields)
 		if err != nil {
 			return answer{Error: invalid, Message: err.Error()}

@@ -12,8 +12,10 @@ type request struct {
 	payment
 	// Command is a LedgerCommand, as protobuf.
 	Command []byte `json:"command,omitempty"`
-	Under   string `json:"under,omitempty"`
-	File    bool   `json:"file,omitempty"`
+	// Fields stands in for it, as JSON.
+	Fields string `json:"fields,omitempty"`
+	Under  string `json:"under,omitempty"`
+	File   bool   `json:"file,omitempty"`
 
 	Account  uint64   `json:"account,string,omitempty"`
 	MinIndex uint64   `json:"min_index,string,omitempty"`

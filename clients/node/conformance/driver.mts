@@ -86,7 +86,7 @@ async function run(r: Request): Promise<object> {
       return {};
     case 'pay':
     case 'execute': {
-      const command = toJson(LedgerCommandSchema, fromBinary(LedgerCommandSchema, raw(r.command))) as Command;
+      const command = (r.fields ? JSON.parse(r.fields) : toJson(LedgerCommandSchema, fromBinary(LedgerCommandSchema, raw(r.command)))) as Command;
       const receipt = await (r.op === 'pay' ? tally.pay({ ...payment(r), id: r.under }) : tally.execute({ ...command, id: r.under }));
       return { index: receipt.index, duplicate: receipt.duplicate, text: r.file && receipt.toFile() };
     }

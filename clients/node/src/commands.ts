@@ -1,5 +1,5 @@
 // Turns the fields of any command, as docs/ledger.md gives them, into its bytes.
-import { type JsonValue, type Message, fromJson } from '@bufbuild/protobuf';
+import { type DescField, type DescMessage, type JsonValue, type Message, ScalarType, fromJson } from '@bufbuild/protobuf';
 import { messageOf } from './errors.js';
 import * as p from './payment.js';
 import { type LedgerCommand, LedgerCommandSchema, type OpenCommand, type TransferCommand, type VoidCommand } from './tally/v1/ledger_command_pb.js';
@@ -12,10 +12,9 @@ const [MAX_OPEN, MAX_LEGS, MAX_DECIMALS, MAX_TIMEOUT, DIGEST] = [100_000, 10_000
 const UNITS: Record<string, number> = { ms: 1, s: 1000, m: 60_000, h: 3_600_000 };
 const SPAN = /(\d+(?:\.\d+)?)(ms|s|m|h)/g;
 const DATE = /^(\d{4}-\d\d-\d\d)(T\d\d:\d\d:\d\d(\.\d+)?(Z|[+-]\d\d:\d\d))?$/;
-/** The fields that are numbers and no bigints. */
-const COUNTS = ['count', 'decimals', 'lines', 'turn', 'place'];
-/** Only its reference keeps one of these from taking effect twice, once a resend has to go under a new id. */
-const REPEATABLE = ['transfer', 'legs', 'hold', 'return', 'mandate'];
+const INTEGERS: unknown[] = [ScalarType.INT64, ScalarType.UINT64, ScalarType.UINT32];
+/** Once a resend has to go under a new id, only its reference keeps one of these from taking effect twice, and tells that it has paid. */
+const NEED_REFERENCE = ['transfer', 'legs', 'hold', 'post', 'return', 'mandate', 'settle'];
 
 type Fields<T> = T extends (infer E)[] ? Fields<E>[]
   : T extends Message ? { [K in Exclude<keyof T, keyof Message>]?: K extends 'date' | 'paymentDate' ? Date | string : Fields<T[K]> }
@@ -25,16 +24,22 @@ type Kinds = { [K in LedgerCommand['kind'] as K['case'] & string]?: Fields<K['va
 /** A command of the ledger, with one kind such as hold or legs. The fields are those of docs/ledger.md, in camel case. */
 export type Command = Kinds & Pick<Fields<LedgerCommand>, 'reference' | 'memo' | 'after' | 'runLine' | 'approve'> & { id?: string | undefined };
 
-/** Refuses a number where a bigint belongs, since it may have been rounded. */
-function plain(name: string, value: unknown): JsonValue {
-  if (typeof value === 'number' && !COUNTS.includes(name)) throw new TypeError(`${name} cannot be a number: give a bigint, such as 25n, or a timeout such as '72h'`);
+function plainFields(fields: object, message: DescMessage | undefined): JsonValue {
+  const field = (key: string): DescField | undefined => message?.fields.find(({ name, jsonName }) => key === name || key === jsonName);
+  return Object.fromEntries(Object.entries(fields).map(([key, each]) => [key, plain(key, each, field(key))]));
+}
+
+/** Refuses a number where a bigint belongs, since it may have been rounded, and a text such as '' or '0x10', which protobuf would read as a number. */
+function plain(name: string, value: unknown, field: DescField | undefined): JsonValue {
+  if (typeof value === 'number' && field?.scalar !== ScalarType.UINT32) throw new TypeError(`${name} cannot be a number: give a bigint, such as 25n, or a timeout such as '72h'`);
   if (typeof value === 'string') p.unicode(name, value);
+  if (typeof value === 'string' && INTEGERS.includes(field?.scalar)) p.check(/^-?\d+$/.test(value), `${name} must be a whole number in plain digits, not '${value}'`);
   if (typeof value === 'bigint') return `${value}`;
-  if (value instanceof Date) return value.toISOString();
-  if (value instanceof Uint8Array) return base64(value);
-  if (Array.isArray(value)) return value.map((each) => plain(name, each));
+  if (value instanceof Date) return plain(name, value.toISOString(), field);
+  if (value instanceof Uint8Array) return plain(name, base64(value), field);
+  if (Array.isArray(value)) return value.map((each) => plain(name, each, field));
   if (typeof value !== 'object' || !value) return (value ?? null) as JsonValue;
-  return Object.fromEntries(Object.entries(value).map(([key, each]) => [key, plain(key, each)]));
+  return plainFields(value, field?.message);
 }
 
 function need<T>(field: string, value: T | undefined): T {
@@ -151,7 +156,7 @@ function operation({ case: kind, value: m }: LedgerCommand['kind']): Uint8Array[
 }
 
 export function readFields(command: Command): LedgerCommand {
-  const json = plain('the command', command);
+  const json = plainFields(command, LedgerCommandSchema);
   try {
     return fromJson(LedgerCommandSchema, json);
   } catch (cause) {
@@ -162,7 +167,8 @@ export function readFields(command: Command): LedgerCommand {
 export function encodeCommand({ kind, reference, after, line, runLine, approve, memo, id }: LedgerCommand): p.Encoded {
   const [body, name] = [operation(kind), kind.case ?? ''];
   p.check(!line, 'only entries of earlier versions have a line');
-  p.check(reference ?? !REPEATABLE.includes(name), `${name} needs a reference, so that it is safe to send again`);
+  p.check(reference ?? !NEED_REFERENCE.includes(name), `${name} needs a reference, so that it is safe to send again`);
+  p.check(reference ?? !(kind.case === 'open' && kind.value.amount), 'an open with an amount needs a reference, so that it is safe to send again');
   p.check(!after || (reference && !runLine), 'after needs a reference, and a line of a batch has none');
   p.check(!['beginRun', 'closeBatch'].includes(name) || !(reference ?? runLine), `${name} takes no reference and is no line`);
   const turn = runLine ? [u8(RUN_LINE), u64(runLine.run), u32(runLine.turn), u32(runLine.place)] : [];

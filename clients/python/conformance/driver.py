@@ -137,7 +137,8 @@ async def run(r: Request) -> dict[str, Any]:
             if r["op"] == "pay":
                 receipt = await handle.pay(reference=r["reference"], id=id, **payment(r))
             else:
-                receipt = await handle.execute(MessageToDict(LedgerCommand.FromString(r.raw("command"))), id=id)
+                fields = json.loads(r["fields"]) if r["fields"] else MessageToDict(LedgerCommand.FromString(r.raw("command")))
+                receipt = await handle.execute(fields, id=id)
             return exact(index=receipt.index, duplicate=receipt.duplicate, text=receipt.to_json() if r["file"] else "")
         case "approve":
             waiting = {w.entry: w for w in await handle.approvals()}

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
 
+from google.protobuf.descriptor import FieldDescriptor
 from google.protobuf.json_format import ParseDict, ParseError
 from google.protobuf.message import Message
 
@@ -32,17 +33,26 @@ _BEGIN_RUN, _BEGIN_MARKED_RUN, _APPROVER, APPROVE, _REJECT, _PREPARE, _SETTLE = 
 _MAX_OPEN, _MAX_LEGS, _MAX_DECIMALS, _MAX_TIMEOUT, _DIGEST = 100_000, 10_000, 18, 366 * 86_400_000, 16
 _UNITS = {"ms": 1, "s": 1000, "m": 60_000, "h": 3_600_000}
 _SPAN = r"([0-9]+(?:\.[0-9]+)?)(ms|s|m|h)"
-# Only its reference keeps one of these from taking effect twice, once a resend has to go under a new id.
-_REPEATABLE = {"transfer", "legs", "hold", "return", "mandate"}
+# Once a resend has to go under a new id, only its reference keeps one of these from taking effect twice, and tells that it has paid.
+_NEED_REFERENCE = {"transfer", "legs", "hold", "post", "return", "mandate", "settle"}
+_INTEGERS = FieldDescriptor.TYPE_INT64, FieldDescriptor.TYPE_UINT64, FieldDescriptor.TYPE_UINT32
 
 
-def _plain(name: str, value: object) -> object:
-    """Refuses a float or a Decimal, which protobuf would round."""
+def _plain_fields(fields: Mapping[str, object], message: Any) -> dict[str, object]:
+    known = {name: field for field in (message.fields if message else ()) for name in (field.name, field.json_name)}
+    return {name: _plain(name, value, known.get(name)) for name, value in fields.items()}
+
+
+def _plain(name: str, value: object, field: Any) -> object:
+    """Refuses a float or a Decimal, and a number such as "12.00" or "1e3". Protobuf would round those, or take them for whole units."""
     match value:
         case Mapping():
-            return {key: _plain(key, each) for key, each in value.items()}
+            return _plain_fields(value, field and field.message_type)
         case list() | tuple():
-            return [_plain(name, each) for each in value]
+            return [_plain(name, each, field) for each in value]
+        case str() if field and field.type in _INTEGERS:
+            _check(re.fullmatch("-?[0-9]+", value), f"{name} must be a whole number in plain digits, not {value!r}")
+            return int(value)
         case datetime.date():
             return value.isoformat()
         case datetime.timedelta():
@@ -54,7 +64,7 @@ def _plain(name: str, value: object) -> object:
 
 def read_fields(fields: Mapping[str, object]) -> LedgerCommand:
     try:
-        return ParseDict({name: _plain(name, value) for name, value in fields.items()}, LedgerCommand())
+        return ParseDict(_plain_fields(fields, LedgerCommand.DESCRIPTOR), LedgerCommand())
     except ParseError as error:
         raise ValueError(str(error)) from None
 
@@ -176,7 +186,8 @@ def encode_command(c: LedgerCommand) -> bytes:
     kind, named = c.WhichOneof("kind"), c.HasField("reference")
     command = _operation(kind, kind and getattr(c, kind))
     _check(not c.HasField("line"), "only entries of earlier versions have a line")
-    _check(named or kind not in _REPEATABLE, f"{kind} needs a reference, so that it is safe to send again")
+    _check(named or kind not in _NEED_REFERENCE, f"{kind} needs a reference, so that it is safe to send again")
+    _check(named or not c.open.amount, "an open with an amount needs a reference, so that it is safe to send again")
     _check(named or not c.after, "after needs a reference")
     _check(kind not in ("begin_run", "close_batch") or not (named or c.HasField("run_line")), f"{kind} takes no reference and is no line")
     if named:

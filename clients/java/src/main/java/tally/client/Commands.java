@@ -65,8 +65,9 @@ final class Commands {
   private static final BigDecimal MAX_TIMEOUT = BigDecimal.valueOf(366L * 86_400_000);
   private static final Map<String, Integer> UNITS = Map.of("ms", 1, "s", 1000, "m", 60_000, "h", 3_600_000);
   private static final Pattern SPAN = Pattern.compile("(\\d+(?:\\.\\d+)?)(ms|s|m|h)");
-  /** Only its reference keeps one of these from taking effect twice, once a resend has to go under a new id. */
-  private static final Set<KindCase> REPEATABLE = Set.of(KindCase.TRANSFER, KindCase.LEGS, KindCase.HOLD, KindCase.RETURN, KindCase.MANDATE);
+  /** Once a resend has to go under a new id, only its reference keeps one of these from taking effect twice, and tells that it has paid. */
+  private static final Set<KindCase> NEED_REFERENCE =
+      Set.of(KindCase.TRANSFER, KindCase.LEGS, KindCase.HOLD, KindCase.POST, KindCase.RETURN, KindCase.MANDATE, KindCase.SETTLE);
 
   private Commands() {}
 
@@ -80,7 +81,8 @@ final class Commands {
     KindCase kind = c.getKindCase();
     Encoder operation = operation(c);
     check(!c.hasLine(), "only entries of earlier versions have a line");
-    check(c.hasReference() || !REPEATABLE.contains(kind), kind + " needs a reference, so that it is safe to send again");
+    check(c.hasReference() || !NEED_REFERENCE.contains(kind), kind + " needs a reference, so that it is safe to send again");
+    check(c.hasReference() || c.getOpen().getAmount() == 0, "an open with an amount needs a reference, so that it is safe to send again");
     check(c.getAfter() == 0 || c.hasReference() && !c.hasRunLine(), "after needs a reference, and a line of a batch has none");
     check(!(c.hasBeginRun() || c.hasCloseBatch()) || !(c.hasReference() || c.hasRunLine()), kind + " takes no reference and is no line");
     Encoder out = new Encoder().u8(ENCODING);
