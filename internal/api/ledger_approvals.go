@@ -34,7 +34,7 @@ func (s *Server) ListApprovals(ctx context.Context, request *tallyv1.ListApprova
 			page.Next = w.Entry
 			break
 		}
-		waiting, err := r.waitingCommand(w)
+		waiting, err := r.waitingCommand(ctx, w)
 		if err != nil {
 			return nil, err
 		}
@@ -55,8 +55,7 @@ func (r *reading) waits(from uint64) (ledger.Waits, error) {
 	return page, failure(err)
 }
 
-// waitingCommand has no memo on a thin learner.
-func (r *reading) waitingCommand(w ledger.Wait) (*tallyv1.WaitingCommand, error) {
+func (r *reading) waitingCommand(ctx context.Context, w ledger.Wait) (*tallyv1.WaitingCommand, error) {
 	record, err := r.store.Record(w.Entry)
 	if err != nil {
 		return nil, failure(err)
@@ -65,8 +64,12 @@ func (r *reading) waitingCommand(w ledger.Wait) (*tallyv1.WaitingCommand, error)
 	if err != nil {
 		return nil, failure(err)
 	}
+	whole := []store.Record{record}
+	if err := r.fetchAttachments(ctx, w.Entry, whole); err != nil {
+		return nil, err
+	}
 	command := ledgerfields.Write(approval)
-	command.Memo = strings.ToValidUTF8(string(record.Entry.Attachment), "\ufffd")
+	command.Memo = strings.ToValidUTF8(string(whole[0].Entry.Attachment), "\ufffd")
 	return &tallyv1.WaitingCommand{Command: command, Approver: w.Approver, ExpiresMs: w.Expires.UnixMilli()}, nil
 }
 
