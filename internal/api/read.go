@@ -33,7 +33,7 @@ func (s *Server) GetHandovers(ctx context.Context, request *tallyv1.GetHandovers
 	if err != nil {
 		return nil, err
 	}
-	return &tallyv1.GetHandoversResponse{Verified: r.verified(), Handovers: handoversWithin(r.newest.Trust, request.GetAfterEpoch())}, nil
+	return &tallyv1.GetHandoversResponse{Verified: r.verified(), Handovers: handoversWithin(r.view.Trust, request.GetAfterEpoch())}, nil
 }
 
 // GetEntry implements LogService.

@@ -130,6 +130,7 @@ func (r *Replica) Fresh(ctx context.Context, f Freshness) (*View, error) {
 		return nil, err
 	}
 	r.awaitContinuity(ctx, v)
+	v = r.View() // The log may have moved far during that wait.
 	if err := r.checkReadable(v); err != nil {
 		return nil, err
 	}
