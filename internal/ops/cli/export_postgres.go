@@ -8,7 +8,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
@@ -62,11 +61,11 @@ Keep the password in PGPASSWORD or ~/.pgpass, where other users cannot see it.`,
   tally export postgres postgres://auditor@db.example/audit --until now`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			switch config.Database, err = pgx.ParseConfig(args[0]); {
+			switch config.Database, err = postgres.ParseURL(args[0]); {
 			case args[0] == "":
 				return usageError("the URL is empty; give one such as postgres://user@host/database")
 			case err != nil:
-				return usageError("%v; give a URL such as postgres://user@host/database", err)
+				return usageError("%v", err)
 			case config.Schema == "" || len(config.Schema) > longestName:
 				return usageError("--schema must have 1 to %d bytes", longestName)
 			case config.Schema == "$user":
