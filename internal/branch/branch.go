@@ -45,6 +45,7 @@ type branch struct {
 	owner  string
 	reader *client.Reader
 	books  *books.Books
+	age    age
 
 	// floor is the least index that it may show. Whatever any earlier run has shown was saved before this run's first barrier.
 	floor    atomic.Uint64

@@ -52,6 +52,7 @@ func (b *branch) followFrom(ctx context.Context, from client.OwnerPosition) erro
 		if update.Whole == nil {
 			continue
 		}
+		b.age.updated(update.Verified)
 		if b.problem.Swap(nil) != nil || heard.IsZero() {
 			b.Logger.Info("the accounts are up to date", "index", update.Verified.Index)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tally/client"
 	"tally/internal/api/gen/tallyv1"
 	"tally/internal/branch/books"
 )
@@ -70,7 +71,7 @@ func (b *branch) readFresh(ctx context.Context, d demand, answer func(*books.Vie
 			return err
 		}
 		if d.barrier {
-			passed, err := b.reader.Barrier(ctx)
+			passed, err := b.barrier(ctx)
 			if err != nil {
 				return connect.Errorf(connect.CodeUnavailable, "no answer fresh enough, at verified index %d: no barrier passes: %v", index, err)
 			}
@@ -90,6 +91,15 @@ func (b *branch) readFresh(ctx context.Context, d demand, answer func(*books.Vie
 	}
 }
 
+func (b *branch) barrier(ctx context.Context) (client.Freshness, error) {
+	asked := time.Now()
+	passed, err := b.reader.Barrier(ctx)
+	if err == nil {
+		b.age.passed(asked, passed.MinIndex)
+	}
+	return passed, err
+}
+
 var errBehind = errors.New("this branch is behind")
 
 // checkFresh has a demand pass a barrier if the books look too old for it, as those of an idle log do.
@@ -98,7 +108,7 @@ func (b *branch) checkFresh(v *books.View, d *demand) error {
 		return err
 	}
 	at := v.Verified()
-	if d.barrier = d.barrier || d.staleness > 0 && time.Since(at.LogTime) > d.staleness; d.barrier || at.Index < d.index || at.LogTime.UnixMilli() < d.time {
+	if d.barrier = d.barrier || d.staleness > 0 && !b.age.within(d.staleness, at); d.barrier || at.Index < d.index || at.LogTime.UnixMilli() < d.time {
 		return errBehind
 	}
 	return nil

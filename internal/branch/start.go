@@ -28,7 +28,7 @@ func (b *branch) raiseFloor(ctx context.Context) bool {
 	defer b.raising.Unlock()
 	for {
 		asking, cancel := context.WithTimeout(ctx, 2*maxWait)
-		fresh, err := b.reader.Barrier(asking)
+		fresh, err := b.barrier(asking)
 		cancel()
 		if err == nil {
 			b.floor.Store(fresh.MinIndex)
