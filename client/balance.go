@@ -17,7 +17,7 @@ import (
 type Balance struct {
 	ledger.Account
 	Verified Verified
-	// Proved is the same account, or its absence. It is nil if the balance is a node's word.
+	// Proved is the same account, or its absence. It is nil if the balance is a node's word, or a branch's.
 	Proved *ProvedAccount
 }
 
@@ -30,7 +30,7 @@ type ProvedAccount struct {
 	Time  time.Time
 }
 
-// AllProved says whether no part of the balance is the node's word.
+// AllProved says whether no part of the balance is a node's word, or a branch's.
 func (b Balance) AllProved() bool { return b.Proved != nil && b.Proved.Index >= b.Verified.Index }
 
 func (b *Balance) verified() *Verified { return &b.Verified }
@@ -168,7 +168,7 @@ func (r *Reader) balanceAt(ctx context.Context, n *node, request *tallyv1.GetBal
 	if err != nil {
 		return a, err
 	}
-	if a, err = r.checkAccount(ctx, n, request.GetAccount(), response, fresh); err == nil && a.Proved == nil {
+	if a, err = r.checkAccount(ctx, n, request.GetAccount(), response, fresh); err == nil && a.Proved == nil && !n.branch {
 		err = r.noRows()
 	}
 	a.response = response

@@ -78,6 +78,5 @@ func vouchedAccount(ctx context.Context, n *node, account uint64, response prove
 		return a, unverified(errors.New("a branch cannot know that an account is not open"))
 	}
 	err = a.fill(account, response, nil)
-	a.Proved = &ProvedAccount{Account: a.Account, Open: true, Index: a.Verified.Index, Time: a.Verified.LogTime}
 	return a, unverified(err)
 }

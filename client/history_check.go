@@ -20,7 +20,7 @@ type pageChecker struct {
 	lost        verify.Lost
 	certificate *verify.Certificate
 	basis       basis
-	vouched     bool // by a branch, which sends no proofs
+	branch      string // the address of the branch that sent it, with no proofs
 }
 
 // check takes the page's account as it has been checked.
@@ -73,7 +73,7 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 
 	v.Index, v.Hidden, v.Lined = entry.GetIndex(), m.GetHidden(), m.GetProof() != nil
 	state := c.basis.over(v.Index)
-	v.Proved = state != nil || c.vouched
+	v.Proved, v.branch = state != nil, c.branch
 	if v.Hidden && (!v.Lined || !proto.Equal(entry, &tallyv1.Entry{Index: v.Index, Proof: proof, ResultProof: resultProof})) {
 		return v, errors.New("it is hidden, and yet says more than its line")
 	}
@@ -101,10 +101,8 @@ func (c pageChecker) movement(entry *tallyv1.Entry, m *tallyv1.Movement, proof, 
 }
 
 func (c pageChecker) record(entry *tallyv1.Entry) (Record, error) {
-	if c.vouched {
-		record, err := decodeRecord(entry, false)
-		record.Confirmed = true
-		return record, err
+	if c.branch != "" {
+		return decodeRecord(entry, false)
 	}
 	record, err := toRecord(entry, c.certificate, c.memos && !c.lost.Has(entry.GetIndex()))
 	if err == nil {

@@ -51,13 +51,23 @@ func newStatementSum(head statementHead, anchor Balance, visit func(Movement) er
 	s.StatementSummary = StatementSummary{
 		Account: head.Account, Owner: s.anchor.Owner, Asset: s.anchor.Asset, Since: head.Since, Until: head.Until, Proved: anchor.Proved != nil,
 	}
+	s.restsOn(anchor.Verified.Branch)
 	if head.SinceTime != nil {
 		s.SinceTime = head.SinceTime.Time.UTC()
+		s.restsOn(head.SinceTime.branch)
 	}
 	if head.UntilTime != nil {
 		s.UntilTime = head.UntilTime.Time.UTC()
+		s.restsOn(head.UntilTime.branch)
 	}
 	return s, nil
+}
+
+// restsOn notes that a part of the statement is the word of a branch, unless that address is empty.
+func (s *statementSum) restsOn(branch string) {
+	if branch != "" {
+		s.Branch, s.Proved = branch, false
+	}
 }
 
 // joins reports whether a page, which is newest first and unbroken, can come next.
@@ -96,13 +106,14 @@ func (s *statementSum) addPage(movements []Movement) error {
 
 func (s *statementSum) add(m *Movement) error {
 	switch {
-	case !m.Proved:
+	case !m.Proved && m.branch == "":
 		return errors.New("no state hash proves it")
 	case s.started && (m.Step.Opened || m.Step.Previous != s.last):
 		return errors.New("it does not follow the one before")
 	case !s.started && !s.starts(*m):
 		return errors.New("the movements before it are missing")
 	}
+	s.restsOn(m.branch)
 	s.known = s.known || m.Step.Opened
 	if before := m.Balance - m.Step.Change; m.Lined {
 		if s.known && before != s.balance {

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,7 +88,7 @@ func (b bank) everything(number uint64) {
 }
 
 func describe(m client.Movement) string {
-	return fmt.Sprintln(m.Index, m.Hidden, m.Lined, m.Proved, m.Step, m.Balance, m.Held, m.Time, m.Entry.ID, m.Entry.Submitter, string(m.Entry.Attachment), string(m.Result))
+	return fmt.Sprintln(m.Index, m.Hidden, m.Lined, m.Step, m.Balance, m.Held, m.Time, m.Entry.ID, m.Entry.Submitter, string(m.Entry.Attachment), string(m.Result))
 }
 
 // shown is all that a reader is told of an account.
@@ -100,20 +102,27 @@ func (b bank) shown(r *client.Reader, account uint64, fresh client.Freshness) (s
 	if err != nil {
 		return "", err
 	}
+	proved := []bool{balance.AllProved(), balance.Proved != nil, page.Proved != nil}
 	for _, m := range page.Movements {
 		text.WriteString(describe(m))
+		proved = append(proved, m.Proved)
 	}
 	for _, since := range []client.Point{{}, {Time: page.Movements[len(page.Movements)/4].Time}} {
 		s, err := r.Statement(b.Context(), client.StatementQuery{Account: account, Since: since}, fresh, func(m client.Movement) error {
 			text.WriteString(describe(m))
+			proved = append(proved, m.Proved)
 			return nil
 		})
 		if err != nil {
 			return "", err
 		}
-		fmt.Fprintln(&text, s.Opening, s.Closing, s.Held, s.Movements, s.Withheld, s.Proved)
+		fmt.Fprintln(&text, s.Opening, s.Closing, s.Held, s.Movements, s.Withheld)
+		proved = append(proved, s.Proved, s.Branch == "")
 	}
-	return fmt.Sprintln(balance.Account, balance.AllProved(), page.Account) + text.String(), nil
+	if ofBranch := balance.Verified.Branch != ""; slices.Contains(proved, ofBranch) {
+		return "", fmt.Errorf("the word of the branch %q is called proved, or a node's proof is not: %v", balance.Verified.Branch, proved)
+	}
+	return fmt.Sprintln(balance.Account, page.Account) + text.String(), nil
 }
 
 // awaitSame waits until the branch answers, which must then be as the voters do.
@@ -154,7 +163,7 @@ func TestABranchAnswersAsTheVotersDoAndGoesOnWithoutThem(t *testing.T) {
 		t.Errorf("cut off, it shows %s: %v", after, err)
 	}
 	at := []string{"--stale", "--branch", b.branch.Address, "--connection", b.UserDir("alice")}
-	for want, read := range map[string][]string{"Proved to your branch": {"balance", "10"}, "own legs": {"history", "10"}, "welcome": {"statement", "10"}} {
+	for want, read := range map[string][]string{"Not proved: this is the word of your branch": {"balance", "10"}, "own legs": {"history", "10"}, "welcome": {"statement", "10"}} {
 		if out := b.MustRun(append(read, at...)...); !strings.Contains(out, want) {
 			t.Errorf("%v printed %s", read, out)
 		}
@@ -162,6 +171,20 @@ func TestABranchAnswersAsTheVotersDoAndGoesOnWithoutThem(t *testing.T) {
 	for _, fresh := range []client.Freshness{barrier, {MaxStaleness: time.Millisecond}} {
 		if got, err := b.teller.Balance(b.Context(), 10, fresh); !errors.Is(err, client.ErrUnavailable) {
 			t.Errorf("cut off, a read with %+v gives %+v, %v", fresh, got, err)
+		}
+	}
+}
+
+func TestNoCommandCallsABranchsWordProved(t *testing.T) {
+	b := startBank(t, testcluster.Options{})
+	b.branch.Start()
+	before := fmt.Sprint("index:", b.pay(2))
+	b.awaitSame(10)
+	claim := regexp.MustCompile(`Proved|proved": ?(true|\{)|confirmed": ?true|[, ]true[, ]`)
+	for _, read := range []string{"balance 10", "balance 10 --json", "balance 10 --before " + before, "balance 10 --json --before " + before, "history 10", "history 10 --json", "statement 10"} {
+		out := b.Run(append(strings.Fields(read), "--branch", b.branch.Address, "--connection", b.UserDir("alice"))...)
+		if said := out.Stdout + out.Stderr; out.Code != 0 || !strings.Contains(said, b.branch.Address) || claim.MatchString(said) {
+			t.Errorf("%s exits %d with:\n%s", read, out.Code, said)
 		}
 	}
 }

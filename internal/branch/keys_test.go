@@ -149,7 +149,7 @@ func TestAViewersBranchIsBelievedOnlyOnceANodeHasProvedItsKey(t *testing.T) {
 
 	b.listBranch(b.branch.Address)
 	b.Await(func() error { // On a busy host a voter may answer first.
-		if out := b.MustRun("balance", "10", "--stale", "--connection", b.UserDir("alice")); !strings.Contains(out, "Proved to your branch") {
+		if out := b.MustRun("balance", "10", "--stale", "--connection", b.UserDir("alice")); !strings.Contains(out, "the word of your branch") {
 			return errors.New(out)
 		}
 		return nil

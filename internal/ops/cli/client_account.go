@@ -104,13 +104,17 @@ func provedFields(p *client.ProvedAccount) map[string]any {
 
 const provedLine = "Proved: two voters have signed this state."
 
-// writeProved is writeVerified for an answer that rows prove, unless it is a node's word.
+// writeProved is writeVerified for an answer that rows prove, unless it is a node's word or a branch's.
 func writeProved(w io.Writer, v client.Verified) {
 	if writeVerified(w, v); v.Branch != "" {
-		fmt.Fprintf(w, "Proved to your branch at %s: two voters have signed this state.\n", plain(v.Branch))
+		writeBranchsWord(w, v.Branch)
 	} else if v.Unconfirmed == "" {
 		fmt.Fprintln(w, provedLine)
 	}
+}
+
+func writeBranchsWord(w io.Writer, address string) {
+	fmt.Fprintf(w, "Not proved: this is the word of your branch at %s\n", plain(address))
 }
 
 func (a *app) printBalance(b client.Balance) error {
@@ -132,8 +136,18 @@ func (a *app) printPastBalance(ctx context.Context, r *client.Reader, account ui
 	if err != nil {
 		return err
 	}
-	return a.print(map[string]any{"account": account, "balance": b.Balance, "held": b.Held, "index": b.Index, "all_proved": true}, func(w io.Writer) {
-		fmt.Fprintf(w, "Proved: before entry %d, account %d had a balance of %d with %d held.\n", b.Index, account, b.Balance, b.Held)
+	fields := map[string]any{"account": account, "balance": b.Balance, "held": b.Held, "index": b.Index, "all_proved": b.Branch == ""}
+	if b.Branch != "" {
+		fields["branch"] = b.Branch
+	}
+	return a.print(fields, func(w io.Writer) {
+		stood := fmt.Sprintf("entry %d, account %d had a balance of %d with %d held.", b.Index, account, b.Balance, b.Held)
+		if b.Branch == "" {
+			fmt.Fprintln(w, "Proved: before", stood)
+			return
+		}
+		fmt.Fprintln(w, "Before", stood)
+		writeBranchsWord(w, b.Branch)
 	})
 }
 

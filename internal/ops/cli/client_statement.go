@@ -59,6 +59,7 @@ With --camt or an --output that ends in .xml, it is ISO 20022's camt.053.`,
 			if f.onlyShown = !asCamt && output == ""; !f.onlyShown && f.branch != "" {
 				return usageError("camt.053, and a statement that goes to a file, never take a branch's word; leave --branch out")
 			}
+			f.onlyShown = f.onlyShown && !isRegularFile(a.stdout)
 			ibans, err := loadIBANs(ibanTable)
 			if err != nil {
 				return err
@@ -77,7 +78,11 @@ With --camt or an --output that ends in .xml, it is ISO 20022's camt.053.`,
 					return err
 				}
 				if output == "" {
-					return write(a.stdout)
+					err := write(a.stdout)
+					if summary.Branch != "" {
+						writeBranchsWord(a.stderr, summary.Branch)
+					}
+					return err
 				}
 				if err := export(output, overwrite, write); err != nil {
 					return err
@@ -98,6 +103,15 @@ With --camt or an --output that ends in .xml, it is ISO 20022's camt.053.`,
 	addReadInFlag(command, &readIn)
 	flags.Var(&until, "until", "stop before this index, date or time (default now)")
 	return command
+}
+
+func isRegularFile(out io.Writer) bool {
+	file, isFile := out.(*os.File)
+	if !isFile {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 func checkStatementFlags(query client.StatementQuery, extension string) error {
