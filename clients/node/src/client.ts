@@ -2,7 +2,6 @@ import { type Waiting, readApprovals } from './approvals.js';
 import { type Asset, readAsset } from './asset.js';
 import { Call } from './call.js';
 import { type Command, encodeCommand, readFields } from './commands.js';
-import { Dialer } from './dialer.js';
 import { RefusedError, messageOf } from './errors.js';
 import { Follower } from './follower.js';
 import { MAX_PAGE, history } from './history.js';
@@ -29,7 +28,7 @@ export class Tally {
   constructor(folder: string, { timeout = 10_000 }: { timeout?: number } = {}) {
     if (typeof timeout !== 'number' || !(timeout > 0)) throw new RangeError('the timeout must be a positive number');
     this.#timeout = timeout;
-    this.#nodes = new Nodes(new Dialer(readSettings(folder)));
+    this.#nodes = new Nodes(readSettings(folder));
     this.#router = new Router(timeout);
     void lookOut(this.#nodes, () => this.#router.isStranded());
   }

@@ -32,17 +32,17 @@ interface Loaded {
 }
 
 export const isNode = ({ roles }: Identity): boolean => roles.includes('voter') || roles.includes('learner');
-const serial = (digits: string): bigint => BigInt(`0x${digits}`);
+export const serial = (digits: string): bigint => BigInt(`0x${digits}`);
 const startOf = (certificate: X509Certificate): number => Date.parse(certificate.validFrom) / 1000;
 
-function identityOf(certificate: X509Certificate): Identity {
+export function identityOf(certificate: X509Certificate): Identity {
   const { CN, OU, serialNumber } = certificate.toLegacyObject().subject as unknown as Record<string, string | string[] | undefined>;
   const stated = Number(serialNumber ?? DATED);
   return { name: String(CN), roles: [OU ?? []].flat(), tenure: stated === DATED ? startOf(certificate) + BACKDATED_SECONDS : stated };
 }
 
 /** Gives the hash by which the log lists a key. */
-function fingerprint(certificate: X509Certificate, { name, roles }: Identity): Buffer {
+export function fingerprint(certificate: X509Certificate, { name, roles }: Identity): Buffer {
   const who = `${name} (${ROLES.filter((role) => roles.includes(role)).join(',')})`;
   const [number, key] = [serial(certificate.serialNumber).toString(16), certificate.publicKey.export({ type: 'spki', format: 'der' })];
   return sha256(utf8('tally holder 1'), text(who), text(number), u64(BigInt(startOf(certificate))), sized(key));
@@ -57,6 +57,16 @@ function revocations(ca: string, learned: string): Loaded['revoked'] {
   const filed = listed.map((each) => [hex(new Uint8Array(each.userCertificate)), each.revocationDate.getTime().getTime() / 1000] as const);
   const logged = Object.entries((JSON.parse(learned) as { trust?: { revoked?: Record<string, number> } }).trust?.revoked ?? {});
   return new Map([...filed, ...logged].sort((a, b) => a[1] - b[1]).map(([digits, time]) => [serial(digits), time])); // The latest time counts.
+}
+
+export function checkUnrevoked(revoked: Loaded['revoked'], certificate: X509Certificate): void {
+  const node = identityOf(certificate);
+  const revocationOf = (name: Uint8Array): number => revoked.get(serial(hex(sha256(utf8('tally revoked name\0'), name).subarray(0, 16)))) ?? 0;
+  const nameRevoked = revocationOf(utf8(node.name));
+  if (revoked.has(serial(certificate.serialNumber)) || (nameRevoked > ONLY_MARKED && node.tenure <= nameRevoked)) {
+    throw new Error(`the certificate of ${node.name} is revoked`);
+  }
+  if (revocationOf(concat(u8(0), fingerprint(certificate, node)))) throw new Error(`a renewal has replaced this key of ${node.name}`);
 }
 
 /** Each new connection uses the files as they then are. */
@@ -106,13 +116,8 @@ export class Credentials {
 
   /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
   judge(certificate: X509Certificate): Identity {
-    const [node, { revoked }] = [identityOf(certificate), this.#loaded];
-    const revocationOf = (name: Uint8Array): number => revoked.get(serial(hex(sha256(utf8('tally revoked name\0'), name).subarray(0, 16)))) ?? 0;
-    const nameRevoked = revocationOf(utf8(node.name));
-    if (revoked.has(serial(certificate.serialNumber)) || (nameRevoked > ONLY_MARKED && node.tenure <= nameRevoked)) {
-      throw new Error(`the certificate of ${node.name} is revoked`);
-    }
-    if (revocationOf(concat(u8(0), fingerprint(certificate, node)))) throw new Error(`a renewal has replaced this key of ${node.name}`);
+    const node = identityOf(certificate);
+    checkUnrevoked(this.#loaded.revoked, certificate);
     if (!isNode(node)) throw new Error(`${node.name} answers there, and is neither a voter nor a learner`);
     return node;
   }

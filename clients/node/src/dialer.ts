@@ -6,12 +6,14 @@ import { SocksClient } from 'socks';
 import { Credentials } from './credentials.js';
 import { messageOf } from './errors.js';
 import { Frames } from './frames.js';
+import { LoggedKeys } from './logged-keys.js';
 import type { Settings } from './settings.js';
+import type { Trust } from './verify/trust.js';
 import { concat, sized, u8, utf8 } from './verify/wire.js';
 
 const [LEAST_PATIENCE, TIMEOUT] = [1000, 6000];
 const MAX_HEAD = 8192;
-const HTTP = 'http/1.1';
+const [HTTP, JOIN] = ['http/1.1', 'tally-join/1'];
 
 /** Where a call goes. With no voter's name, any node of the cluster may answer there. */
 export interface Target {
@@ -35,16 +37,58 @@ async function through(url: URL, address: string, timeout: number): Promise<Sock
 
 export class Dialer {
   readonly credentials: Credentials;
+  readonly keys: LoggedKeys;
   closed = false;
   readonly #open = new Set<Frames>();
+  readonly #toNodes = new WeakSet<Frames>();
   readonly #patience = new Map<string, number>();
 
-  constructor(readonly settings: Settings) {
+  constructor(readonly settings: Settings, trust: Trust, addresses: () => string[]) {
     this.credentials = new Credentials(settings);
+    this.keys = new LoggedKeys(trust, addresses, (address, request) => this.#exchange(address, request), () => this.#dropRevoked());
+  }
+
+  /** Makes one call of tally-join/1, on which nobody is authenticated. */
+  async #exchange(address: string, request: Uint8Array): Promise<Buffer> {
+    const frames = await this.#authenticate({ address }, JOIN, TIMEOUT);
+    const timer = setTimeout(() => frames.close('it does not answer'), TIMEOUT);
+    try {
+      frames.write(request);
+      return await frames.read();
+    } finally {
+      clearTimeout(timer);
+      frames.close();
+    }
+  }
+
+  #dropRevoked(): void {
+    for (const frames of this.#open) {
+      try {
+        if (this.#toNodes.has(frames)) this.keys.check(frames.certificate);
+      } catch (error) {
+        frames.close(messageOf(error));
+      }
+    }
+  }
+
+  /** Gives a connection to a node only while neither the folder nor the log speaks against its key. */
+  async dial(target: Target, protocol: string): Promise<Frames> {
+    if (target.branch) return this.#reach(target, protocol);
+    await this.keys.awaitNews();
+    const frames = await this.#reach(target, protocol);
+    try {
+      this.#toNodes.add(frames);
+      await this.keys.demandListed(frames.certificate, target.address);
+      this.keys.check(frames.certificate);
+      return frames;
+    } catch (error) {
+      frames.close();
+      throw error;
+    }
   }
 
   /** A balancer may have chosen a node that hangs, so any address but a voter's gets only twice as long as its last dial took. */
-  async dial(target: Target, protocol: string): Promise<Frames> {
+  async #reach(target: Target, protocol: string): Promise<Frames> {
     const began = performance.now();
     try {
       return await this.#authenticate(target, protocol, target.voter ? TIMEOUT : (this.#patience.get(nameOf(target)) ?? LEAST_PATIENCE));
@@ -55,8 +99,9 @@ export class Dialer {
 
   async #authenticate({ address, voter, branch }: Target, protocol: string, patience: number): Promise<Frames> {
     const way = this.settings.proxy ? { socket: await through(new URL(this.settings.proxy), address, patience) } : split(address);
-    // A branch's handshake still proves its key, which BranchKey then judges.
-    const checks = { rejectUnauthorized: !branch, checkServerIdentity: () => undefined };
+    // A branch's handshake still proves its key, which BranchKey then judges. The answers of tally-join/1 prove themselves.
+    const judged = !branch && protocol !== JOIN;
+    const checks = { rejectUnauthorized: judged, checkServerIdentity: () => undefined };
     const socket = connect({ ...way, ...checks, secureContext: this.credentials.context(), ALPNProtocols: [protocol] });
     const frames = new Frames(socket.setNoDelay());
     this.#open.add(frames);
@@ -68,9 +113,9 @@ export class Dialer {
       await once(socket, 'secureConnect');
       const certificate = socket.getPeerX509Certificate()!;
       frames.certificate = certificate.raw;
-      const peer = branch ? undefined : this.credentials.judge(certificate);
+      const peer = judged ? this.credentials.judge(certificate) : undefined;
       if (peer && voter && !(peer.name === voter && peer.roles.includes('voter'))) throw new Error(`${peer.name} answers there, and not that voter`);
-      if (protocol !== HTTP) await this.#greet(frames);
+      if (protocol !== HTTP && protocol !== JOIN) await this.#greet(frames);
       return frames;
     } catch (error) {
       frames.close();

@@ -1,4 +1,4 @@
-// The client's work in the background: finding voters that have moved, and checking that all it sees is one log.
+// The client's work in the background: learning revocations, finding voters that have moved, and checking that all it sees is one log.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import type { Nodes } from './nodes.js';
@@ -13,6 +13,7 @@ export async function lookOut(nodes: Nodes, stranded: () => boolean): Promise<vo
   let longest: Tree | undefined;
   while (!nodes.dialer.closed) {
     await sleep(INTERVAL, undefined, { ref: false });
+    if (!nodes.dialer.closed) nodes.dialer.keys.keepCurrent();
     if (stranded() || nodes.lost) await findVoters(nodes);
     const recent = longest;
     longest = nodes.trust.longest;

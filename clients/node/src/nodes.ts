@@ -1,9 +1,10 @@
 // Chooses the nodes that a read goes to, and turns to the next when one fails, lies or is slow.
 import { isDeepStrictEqual } from 'node:util';
 import { BranchKey } from './branch-key.js';
-import { type Dialer, type Target, nameOf } from './dialer.js';
+import { Dialer, type Target, nameOf } from './dialer.js';
 import { RefusedError, RetryableError, UnverifiedError, describe, messageOf } from './errors.js';
 import { Node, NodeError, OUT_OF_RANGE, PERMISSION_DENIED, UNAVAILABLE } from './node.js';
+import type { Settings } from './settings.js';
 import { LedgerService } from './tally/v1/ledger_pb.js';
 import { Trust } from './verify/trust.js';
 import { ProofError, RetiredError } from './verify/wire.js';
@@ -37,13 +38,15 @@ export class Denials {
 
 export class Nodes {
   readonly trust: Trust;
+  readonly dialer: Dialer;
   /** A read is held up by voters, which may have retired. */
   lost = false;
   readonly #known = new Map<string, Node>();
   #favourite = '';
 
-  constructor(readonly dialer: Dialer) {
-    this.trust = new Trust(dialer.settings.genesis);
+  constructor(settings: Settings) {
+    this.trust = new Trust(settings.genesis);
+    this.dialer = new Dialer(settings, this.trust, () => this.everybody().map(({ address }) => address));
   }
 
   node(target: Target): Node {

@@ -15,7 +15,7 @@ export interface Era {
 /** Whether an era is a founding's, and holds only entries that the cluster before it is proved to have certified. */
 const recertifies = ({ cluster, membership }: Era): boolean => cluster.startsWith(hex(concat(utf8('carried\n'), membership.seats[0].key.subarray(0, 4))));
 
-interface MembershipFields {
+export interface MembershipFields {
   epoch: number;
   seats: { name: string; address: string; identity: string; generation: number; key: string }[];
 }
@@ -35,7 +35,7 @@ interface GenesisFields {
   };
 }
 
-function membershipOf({ epoch, seats }: MembershipFields): Membership {
+export function membershipOf({ epoch, seats }: MembershipFields): Membership {
   return new Membership(BigInt(epoch), seats.map((seat) => ({ ...seat, generation: BigInt(seat.generation), key: fromBase64(seat.key) })));
 }
 

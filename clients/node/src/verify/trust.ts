@@ -8,9 +8,15 @@ import { Membership } from './membership.js';
 import { type Tree, checkInclusion, checkPrefix, climb, join } from './merkle.js';
 import { Decoder, HASH, ProofError, RetiredError, SALT, demand, equal, sha256, u8 } from './wire.js';
 
+interface Handover {
+  certificate: Certificate;
+  membership: Membership;
+  path: Uint8Array;
+}
+
 /** Once it has met two histories that were both signed, every check fails. */
 export class Trust {
-  readonly handovers: { certificate: Certificate; membership: Membership; path: Uint8Array }[] = [];
+  readonly handovers: Handover[] = [];
   /** The longest log that has been seen certified. */
   longest: Tail | undefined;
   conflict = '';
@@ -52,6 +58,11 @@ export class Trust {
     const d = new Decoder(encoded);
     const [certificate, membership, path] = [decodeCertificate(d.raw(CERTIFICATE_SIZE)), Membership.decode(d.sized()), d.raw(HASH * d.u32())];
     d.end();
+    this.follow({ certificate, membership, path });
+  }
+
+  /** Is advance for a handover that has been decoded. */
+  follow({ certificate, membership, path }: Handover): void {
     const { tail } = certificate;
     if (membership.epoch < this.#eras.length) {
       const known = this.era(membership.epoch);

@@ -11,7 +11,6 @@ from ._approvals import Waiting, read_approvals
 from ._asset import Asset, read_asset
 from ._call import Call
 from ._commands import encode_command, read_fields
-from ._dialer import Dialer
 from ._errors import RefusedError, TallyError
 from ._follower import Follower
 from ._history import MAX_PAGE, history
@@ -37,7 +36,7 @@ class Tally:
         if not timeout > 0:
             raise ValueError("the timeout must be positive")
         self._timeout = timeout
-        self._nodes = Nodes(Dialer(Settings(Path(folder))))
+        self._nodes = Nodes(Settings(Path(folder)))
         self._router = Router(timeout)
         self._lookout = asyncio.get_running_loop().create_task(look_out(self._nodes, self._router.is_stranded))
         self._paying: list[asyncio.Task[None]] = []  # A client that only reads leaves the voters alone.

@@ -4,6 +4,7 @@ import json
 import logging
 import re
 import ssl
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from cryptography import x509
@@ -15,7 +16,7 @@ from .verify.wire import sha256, sized, text, u64
 
 log = logging.getLogger("tally")
 
-SUBMIT, READ, HTTP = "tally-submit/1", "tally-read/1", "http/1.1"
+SUBMIT, READ, HTTP, JOIN = "tally-submit/1", "tally-read/1", "http/1.1", "tally-join/1"
 _BACKDATED_SECONDS = 24 * 60 * 60
 _ROLES = ("voter", "learner", "client", "reader", "admin", "monitor", "notary", "viewer")
 _ONLY_MARKED = 1  # as the time of a name's revocation, which then covers no certificate
@@ -38,7 +39,7 @@ class Identity(NamedTuple):
         return Identity("".join(name), frozenset(roles), int(issued) if stated == _DATED else stated)
 
 
-def _fingerprint(certificate: x509.Certificate, holder: Identity) -> bytes:
+def fingerprint(certificate: x509.Certificate, holder: Identity) -> bytes:
     """Gives the hash by which the log lists a key."""
     who = f"{holder.name} ({','.join(role for role in _ROLES if role in holder.roles)})"
     start = u64(int(certificate.not_valid_before_utc.timestamp()))
@@ -57,6 +58,18 @@ def _revocations(ca: str, learned: str) -> dict[int, float]:
     if learned:
         revoked += [(int(serial, 16), time) for serial, time in json.loads(learned)["trust"].get("revoked", {}).items()]
     return dict(sorted(revoked))  # The latest time of each counts.
+
+
+def check_unrevoked(revoked: Mapping[int, float], certificate: x509.Certificate) -> None:
+    def revocation_of(name: bytes) -> float:
+        return revoked.get(int.from_bytes(sha256(b"tally revoked name\0", name)[:16]), 0)
+
+    node = Identity.of(certificate)
+    name_revoked = revocation_of(node.name.encode())
+    if certificate.serial_number in revoked or (name_revoked > _ONLY_MARKED and node.tenure <= name_revoked):
+        raise ConnectionError(f"the certificate of {node.name} is revoked")
+    if revocation_of(b"\0" + fingerprint(certificate, node)):
+        raise ConnectionError(f"a renewal has replaced this key of {node.name}")
 
 
 class Credentials:
@@ -86,7 +99,8 @@ class Credentials:
             identity = Identity.of(certificate)
             if self.identity.name not in ("", identity.name):
                 raise ValueError(f"it is now that of {identity.name}")
-            contexts = {protocol: self._new_context(texts[1], protocol) for protocol in (SUBMIT, READ, HTTP)}
+            contexts = {protocol: self._new_context(texts[1], protocol) for protocol in (SUBMIT, READ, HTTP, JOIN)}
+            contexts[JOIN].verify_mode = ssl.CERT_NONE  # Its answers prove themselves.
             branch_context = self._new_context(texts[1], READ)
             branch_context.verify_mode = ssl.CERT_NONE  # The handshake still proves the key, which BranchKey then judges.
             self._revoked = _revocations(texts[1], texts[2])
@@ -104,18 +118,11 @@ class Credentials:
         context.load_verify_locations(cadata="\n".join(_blocks(ca, "CERTIFICATE")))
         return context
 
-    def _revocation_of(self, name: bytes) -> float:
-        return self._revoked.get(int.from_bytes(sha256(b"tally revoked name\0", name)[:16]), 0)
-
     def judge(self, der: bytes) -> Identity:
         """Accepts a server for its role, and not for its host name, so that it may stand behind a balancer."""
         certificate = x509.load_der_x509_certificate(der)
         node = Identity.of(certificate)
-        name_revoked = self._revocation_of(node.name.encode())
-        if certificate.serial_number in self._revoked or (name_revoked > _ONLY_MARKED and node.tenure <= name_revoked):
-            raise ConnectionError(f"the certificate of {node.name} is revoked")
-        if self._revocation_of(b"\0" + _fingerprint(certificate, node)):
-            raise ConnectionError(f"a renewal has replaced this key of {node.name}")
+        check_unrevoked(self._revoked, certificate)
         if not node.roles & {"voter", "learner"}:
             raise ConnectionError(f"{node.name} answers there, and is neither a voter nor a learner")
         return node

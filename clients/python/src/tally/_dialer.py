@@ -1,14 +1,19 @@
 """Opens authenticated connections to the nodes of one cluster. An OSError means that another node should be tried."""
 
 import asyncio
+from collections.abc import Callable
+from contextlib import closing
 from time import monotonic
 from typing import NamedTuple
+from weakref import WeakSet
 
 from python_socks import ProxyError
 from python_socks.async_.asyncio import Proxy
 
-from ._credentials import HTTP, Credentials
+from ._credentials import HTTP, JOIN, Credentials
+from ._logged_keys import LoggedKeys
 from ._settings import Settings
+from .verify.trust import Trust
 from .verify.wire import sized
 
 _LEAST_PATIENCE, _TIMEOUT = 1, 6
@@ -56,9 +61,11 @@ class Frames:
 
 
 class Dialer:
-    def __init__(self, settings: Settings) -> None:
+    def __init__(self, settings: Settings, trust: Trust, addresses: Callable[[], list[str]]) -> None:
         self.settings = settings
         self.credentials = Credentials(settings)
+        self.keys = LoggedKeys(trust, addresses, self._exchange, self._drop_revoked)
+        self._to_nodes: WeakSet[Frames] = WeakSet()
         self._patience: dict[Target, float] = {}
 
     async def _connect(self, target: Target, protocol: str) -> Frames:
@@ -72,7 +79,36 @@ class Dialer:
             raise ConnectionError(f"the proxy says: {error}") from error
         return Frames(*await asyncio.open_connection(sock=raw, ssl=context, server_hostname=host))
 
+    async def _exchange(self, address: str, request: bytes) -> bytes:
+        """Makes one call of tally-join/1, on which nobody is authenticated."""
+        async with asyncio.timeout(_TIMEOUT):
+            with closing(await self._connect(Target(address), JOIN)) as frames:
+                frames.write(request)
+                return await frames.read()
+
+    def _drop_revoked(self) -> None:
+        for frames in list(self._to_nodes):
+            try:
+                self.keys.check(frames.certificate)
+            except ConnectionError:
+                frames.close()
+
     async def dial(self, target: Target, protocol: str) -> Frames:
+        """Gives a connection to a node only while neither the folder nor the log speaks against its key."""
+        if target.branch:
+            return await self._reach(target, protocol)
+        await self.keys.await_news()
+        frames = await self._reach(target, protocol)
+        try:
+            self._to_nodes.add(frames)
+            await self.keys.require_listed(frames.certificate, target.address)
+            self.keys.check(frames.certificate)
+        except BaseException:
+            frames.close()
+            raise
+        return frames
+
+    async def _reach(self, target: Target, protocol: str) -> Frames:
         """A balancer may have chosen a node that hangs, so any address but a voter's gets only twice as long as its last dial took."""
         began = monotonic()
         try:

@@ -1,4 +1,4 @@
-"""The client's work in the background: finding voters that have moved, and checking that all it sees is one log."""
+"""The client's work in the background: learning revocations, finding voters that have moved, and checking that all it sees is one log."""
 
 import asyncio
 from collections.abc import Callable, Iterable
@@ -21,6 +21,7 @@ async def look_out(nodes: Nodes, stranded: Callable[[], bool]) -> None:
     longest: Merkle | None = None
     while True:
         await asyncio.sleep(_INTERVAL)
+        nodes.dialer.keys.keep_current()
         if stranded() or nodes.lost:
             await _find_voters(nodes)
         try:

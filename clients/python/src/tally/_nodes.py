@@ -11,6 +11,7 @@ from ._credentials import log
 from ._dialer import Dialer, Target
 from ._errors import RefusedError, RetryableError, UnverifiedError
 from ._node import OUT_OF_RANGE, PERMISSION_DENIED, UNAVAILABLE, Node, NodeError
+from ._settings import Settings
 from .v1.ledger_pb2 import CheckBranchRequest, CheckBranchResponse
 from .verify.trust import Trust
 from .verify.wire import ProofError, RetiredError
@@ -39,9 +40,9 @@ class Denials:
 
 
 class Nodes:
-    def __init__(self, dialer: Dialer) -> None:
-        self.dialer = dialer
-        self.trust = Trust(dialer.settings.genesis)
+    def __init__(self, settings: Settings) -> None:
+        self.trust = Trust(settings.genesis)
+        self.dialer = Dialer(settings, self.trust, lambda: [target.address for target in self.everybody()])
         self.lost = False  # A read is held up by voters, which may have retired.
         self._known: dict[Target, Node] = {}
         self._favourite = Target("")
@@ -118,6 +119,7 @@ class Nodes:
 
     def close(self) -> None:
         self._closed = True
+        self.dialer.keys.close()
         for node in self._known.values():
             node.hang_up()
 

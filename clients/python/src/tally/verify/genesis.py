@@ -23,7 +23,7 @@ class Era(NamedTuple):
         return self.cluster.startswith(b"carried\n" + self.membership.seats[0].key[:4])
 
 
-def _membership(fields: Any) -> Membership:
+def membership_of(fields: Any) -> Membership:
     seats = (Seat(s["name"], s["address"], s["identity"], s["generation"], from_base64(s["key"])) for s in fields["seats"])
     return Membership(fields["epoch"], tuple(seats)).checked()
 
@@ -37,7 +37,7 @@ class Genesis:
             fields = json.loads(file)
             require(fields["version"] == 1, "the genesis has a version that this client does not know")
             self.machine: str = fields["machine"]
-            first = _membership(fields["membership"])
+            first = membership_of(fields["membership"])
             terms = fixed(from_base64(fields["nonce"])) + text(self.machine) + text(fields["issuer"]) + i64(fields["horizon_ms"])
             base = b"\1" + self._read_base(fields["base"]) if "base" in fields else b"\0"
             cluster = sha256(b"tally genesis\n", u32(1), terms, sized(first.encode()), base)
@@ -48,7 +48,7 @@ class Genesis:
         require(all(era.membership.epoch == i for i, era in enumerate(self.eras)), "the genesis lists its epochs out of order")
 
     def _read_base(self, fields: Any) -> bytes:
-        self.eras = [Era(bytes.fromhex(era["cluster"]), era["start"], _membership(era["membership"])) for era in fields["eras"]]
+        self.eras = [Era(bytes.fromhex(era["cluster"]), era["start"], membership_of(era["membership"])) for era in fields["eras"]]
         self.base = Certificate.parse(fields["certificate"]).tail
         lost = self._lost_attachments = [(each["first"], each["last"]) for each in fields.get("lost_attachments", ())]
         eras = b"".join(fixed(era.cluster) + u64(era.start) + sized(era.membership.encode()) for era in self.eras)

@@ -61,6 +61,11 @@ class Trust:
         certificate, membership = Certificate.decode(d.raw(CERTIFICATE_SIZE)), Membership.decode(d.sized())
         path = d.raw(HASH * d.u32())
         d.end()
+        self.follow(Handover(certificate, membership, path))
+
+    def follow(self, handover: Handover) -> None:
+        """Is advance for a handover that has been decoded."""
+        certificate, membership, path = handover
         era = Era(certificate.tail.cluster, certificate.tail.log.size, membership)
         if membership.epoch < len(self._eras):
             require(self.era(membership.epoch) == era, "a handover differs from the known one")
@@ -72,7 +77,7 @@ class Trust:
         if self.longest and self.longest.log.size > era.start:
             self._convict(log, self.longest.log)
         self._eras.append(era)
-        self.handovers.append(Handover(certificate, membership, path))
+        self.handovers.append(handover)
         self._boundary = certificate.tail
 
     def check(self, certificate: Certificate) -> Merkle:

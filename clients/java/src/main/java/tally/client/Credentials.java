@@ -1,10 +1,8 @@
 package tally.client;
 
-import com.google.gson.JsonElement;
 import com.google.gson.JsonParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -18,12 +16,9 @@ import java.security.cert.TrustAnchor;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
@@ -31,7 +26,6 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
-import tally.verify.Encoder;
 
 /** The user's TLS key, and the authorities and revocations in its folder. Each new connection uses the files as they then are. */
 final class Credentials {
@@ -42,7 +36,7 @@ final class Credentials {
   private Identity identity;
   private X509Certificate certificate;
   private SSLSocketFactory factory;
-  private SSLSocketFactory branchFactory;
+  private SSLSocketFactory unjudgedFactory;
 
   Credentials(Settings settings) throws IOException {
     this.settings = settings;
@@ -57,13 +51,13 @@ final class Credentials {
     return certificate.equals(shown);
   }
 
-  synchronized SSLSocketFactory factory(boolean branch) {
+  synchronized SSLSocketFactory factory(boolean unjudged) {
     try {
       load();
     } catch (IOException e) {
       Tally.LOG.log(System.Logger.Level.WARNING, "keeping the credential that is in use: {0}", e);
     }
-    return branch ? branchFactory : factory;
+    return unjudged ? unjudgedFactory : factory;
   }
 
   private void load() throws IOException {
@@ -91,9 +85,9 @@ final class Credentials {
       for (byte[] der : required(texts.ca, "CERTIFICATE", settings.ca())) {
         authorities.add(new TrustAnchor(certificate(der), null));
       }
-      Map<BigInteger, Long> revoked = revocations(texts);
+      Revocations revoked = revocations(texts);
       factory = factoryOf(keys, new NodeJudge(authorities, revoked, false));
-      branchFactory = factoryOf(keys, new NodeJudge(authorities, revoked, true));
+      unjudgedFactory = factoryOf(keys, new NodeJudge(authorities, revoked, true));
       certificate = own;
       identity = holder;
     } catch (GeneralSecurityException | RuntimeException e) {
@@ -124,31 +118,27 @@ final class Credentials {
     return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
   }
 
-  /** Returns the Unix time of each revocation, by serial number. */
-  private static Map<BigInteger, Long> revocations(Texts texts) throws GeneralSecurityException {
-    Map<BigInteger, Long> revoked = new HashMap<>();
+  private static Revocations revocations(Texts texts) throws GeneralSecurityException {
+    Revocations revoked = new Revocations();
     for (byte[] der : blocks(texts.ca, "X509 CRL")) {
       X509CRL list = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(der));
       if (list.getRevokedCertificates() != null) {
         list.getRevokedCertificates()
-            .forEach(each -> revoked.merge(each.getSerialNumber(), each.getRevocationDate().toInstant().getEpochSecond(), Math::max));
+            .forEach(each -> revoked.add(each.getSerialNumber(), each.getRevocationDate().toInstant().getEpochSecond()));
       }
     }
     if (!texts.learned.isEmpty()) {
-      JsonElement learned = JsonParser.parseString(texts.learned).getAsJsonObject().getAsJsonObject("trust").get("revoked");
-      if (learned != null) {
-        learned.getAsJsonObject().asMap().forEach((serial, time) -> revoked.merge(new BigInteger(serial, 16), time.getAsLong(), Math::max));
-      }
+      revoked.addAll(JsonParser.parseString(texts.learned).getAsJsonObject().getAsJsonObject("trust"));
     }
     return revoked;
   }
 
   /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
-  private record NodeJudge(Set<TrustAnchor> authorities, Map<BigInteger, Long> revoked, boolean branch) implements X509TrustManager {
+  private record NodeJudge(Set<TrustAnchor> authorities, Revocations revoked, boolean unjudged) implements X509TrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
-      if (branch) {
-        return; // The handshake still proves the key, which BranchKey then judges.
+      if (unjudged) {
+        return; // A branch's handshake still proves its key, which BranchKey then judges. The answers of tally-join/1 prove themselves.
       }
       try {
         PKIXParameters parameters = new PKIXParameters(authorities);
@@ -158,22 +148,10 @@ final class Credentials {
         throw new CertificateException("ca.pem does not vouch for it (after a change of CA, run tally credentials refresh): " + e.getMessage(), e);
       }
       Identity node = Identity.of(chain[0]);
-      long nameRevoked = revocationOf(new Encoder().raw(node.name()));
-      // The time 1 only marks a name as used.
-      if (revoked.containsKey(chain[0].getSerialNumber()) || nameRevoked > 1 && node.tenure() <= nameRevoked) {
-        throw new CertificateException("the certificate of " + node.name() + " is revoked");
-      }
-      if (revocationOf(new Encoder().u8(0).raw(node.fingerprint(chain[0]))) != 0) {
-        throw new CertificateException("a renewal has replaced this key of " + node.name());
-      }
+      revoked.check(chain[0]);
       if (!node.isNode()) {
         throw new CertificateException(node.name() + " answers there, and is neither a voter nor a learner");
       }
-    }
-
-    private long revocationOf(Encoder name) {
-      byte[] hash = new Encoder().raw("tally revoked name\0").raw(name.toArray()).sha256();
-      return revoked.getOrDefault(new BigInteger(1, Arrays.copyOf(hash, 16)), 0L);
     }
 
     @Override

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import tally.verify.Merkle;
 
-/** The client's work in the background: finding voters that have moved, and checking that all it sees is one log. */
+/** The client's work in the background: learning revocations, finding voters that have moved, and checking that all it sees is one log. */
 final class Lookout implements Runnable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -28,6 +28,7 @@ final class Lookout implements Runnable {
     while (true) {
       try {
         Thread.sleep(INTERVAL.toMillis());
+        nodes.dialer.keys.keepCurrent();
         if (stranded.getAsBoolean() || nodes.lost) {
           findVoters();
         }

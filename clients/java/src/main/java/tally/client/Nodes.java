@@ -45,9 +45,9 @@ final class Nodes implements AutoCloseable {
   private volatile Target favourite = Target.anyAt("");
   private volatile boolean closed;
 
-  Nodes(Dialer dialer, Trust trust, Executor threads) {
-    this.dialer = dialer;
-    this.trust = trust;
+  Nodes(Settings settings, Executor threads) throws IOException {
+    trust = new Trust(settings.genesis());
+    dialer = new Dialer(settings, trust, () -> everybody().stream().map(Target::address).toList(), threads);
     this.threads = threads;
   }
 

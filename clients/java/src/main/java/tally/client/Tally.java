@@ -17,7 +17,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import tally.v1.Ledger.ListApprovalsResponse;
 import tally.v1.LedgerCommandOuterClass.LedgerCommand;
-import tally.verify.Trust;
 
 /**
  * A member's connection to a cluster. It returns only what two voters have signed, or what its own branch says.
@@ -44,7 +43,7 @@ public final class Tally implements AutoCloseable {
 
   private Tally(Settings settings, Duration timeout) throws IOException {
     this.timeout = timeout;
-    nodes = new Nodes(new Dialer(settings, new Credentials(settings)), new Trust(settings.genesis()), threads);
+    nodes = new Nodes(settings, threads);
     reads = new Reads(nodes.trust);
     payer = new Payer(nodes, threads);
     threads.execute(new Lookout(nodes, payer::isStranded));

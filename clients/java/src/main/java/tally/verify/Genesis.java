@@ -78,15 +78,15 @@ public final class Genesis {
     return json.getAsJsonObject().get(name);
   }
 
-  private static String text(JsonElement json, String name) throws ProofException {
+  static String text(JsonElement json, String name) throws ProofException {
     return field(json, name).getAsString();
   }
 
-  private static long number(JsonElement json, String name) throws ProofException {
+  static long number(JsonElement json, String name) throws ProofException {
     return Long.parseUnsignedLong(text(json, name));
   }
 
-  private static Membership membership(JsonElement holder) throws ProofException {
+  static Membership membership(JsonElement holder) throws ProofException {
     JsonElement json = field(holder, "membership");
     List<Membership.Seat> seats = new ArrayList<>();
     for (JsonElement seat : field(json, "seats").getAsJsonArray()) {

@@ -97,10 +97,14 @@ public final class Trust {
   }
 
   /** Follows one change of membership, in binary form. It passes over one that it knows. */
-  public synchronized void advance(ByteString encoded) throws ProofException {
+  public void advance(ByteString encoded) throws ProofException {
     Decoder in = new Decoder(encoded);
     Handover handover = new Handover(Certificate.decode(in.raw(Certificate.SIZE)), Membership.decode(in.bytes()), in.raw(in.u32() * Merkle.HASH));
     in.end();
+    follow(handover);
+  }
+
+  synchronized void follow(Handover handover) throws ProofException {
     Membership next = handover.membership;
     Tail tail = handover.certificate.tail();
     Era era = new Era(tail.cluster(), tail.log().size(), next);
