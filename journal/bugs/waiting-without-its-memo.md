@@ -1,0 +1,7 @@
+# connectors-6: a thin learner listed a waiting command without its memo
+
+- **Found by** a model tester.
+- **How it showed.** `ListApprovals` gave an empty memo, and the command was approved and booked without it.
+- **Cause.** It read the store's record, and did not fetch the attachment as the other reads do.
+- **Fix.** It fetches the attachment, and fails if it cannot.
+- **Test.** `TestAThinLearnerListsAWaitingCommandWithItsMemo` in `internal/api`.
