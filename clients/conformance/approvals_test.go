@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tally/client"
+	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
 	"tally/ledger"
 )
@@ -60,6 +62,20 @@ func TestAPaymentWaitsUntilItIsApprovedOrRejected(t *testing.T) {
 		}
 		if m := got[1]; m.Hidden || m.Change != -12 {
 			t.Errorf("the sender's own legs show as %+v", m)
+		}
+	})
+}
+
+func TestAnApprovalKeepsAMemoThatIsNoText(t *testing.T) {
+	const memo = "%PDF\xff\xfe\x00"
+	inEachLanguage(t, func(t *testing.T, d *driver) {
+		b := startBank(t, testcluster.Options{})
+		b.book("alice", ledger.Approver{Account: alices, Name: "bob", Timeout: time.Hour})
+		alice := b.users["alice"]
+		waits := logtest.Must(alice.Book(b.Context(), referenced("bill", ledger.Transfer{From: alices, To: bobs, Amount: 5}), memo))
+		booked := d.must(d.connect(b.UserDir("bob")).approve(waits.Index)).Index
+		if got := logtest.Must(alice.Entry(b.Context(), booked, client.Freshness{MinIndex: booked + 1})).Entry.Attachment; string(got) != memo {
+			t.Errorf("it is booked with the memo %q", got)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -68,9 +69,12 @@ func (r *reading) waitingCommand(ctx context.Context, w ledger.Wait) (*tallyv1.W
 	if err := r.fetchAttachments(ctx, w.Entry, whole); err != nil {
 		return nil, err
 	}
-	command := ledgerfields.Write(approval)
-	command.Memo = strings.ToValidUTF8(string(whole[0].Entry.Attachment), "\ufffd")
-	return &tallyv1.WaitingCommand{Command: command, Approver: w.Approver, ExpiresMs: w.Expires.UnixMilli()}, nil
+	memo := whole[0].Entry.Attachment
+	waiting := &tallyv1.WaitingCommand{Command: ledgerfields.Write(approval), Approver: w.Approver, ExpiresMs: w.Expires.UnixMilli()}
+	if waiting.Command.Memo = strings.ToValidUTF8(string(memo), "\ufffd"); !utf8.Valid(memo) {
+		waiting.Attachment = memo
+	}
+	return waiting, nil
 }
 
 // isPartyToApproval reports whether an entry waits for the caller's approval, or approves the caller's command.

@@ -11,11 +11,13 @@ export interface Waiting {
   readonly expires: Date;
   /** With its reference and memo. */
   readonly command: LedgerCommand;
+  /** The memo's own bytes, if they are not UTF-8. */
+  readonly attachment?: Uint8Array;
 }
 
-function waitingOf({ command, approver, expiresMs }: WaitingCommand): Waiting {
+function waitingOf({ command, approver, expiresMs, attachment }: WaitingCommand): Waiting {
   demand(command?.approve?.entry !== undefined, 'a command that waits has no entry');
-  return { entry: command.approve.entry, submitter: command.approve.submitter, approver, expires: new Date(Number(expiresMs)), command };
+  return { entry: command.approve.entry, submitter: command.approve.submitter, approver, expires: new Date(Number(expiresMs)), command, attachment };
 }
 
 /** Returns one node's word on a page. */

@@ -59,8 +59,8 @@ export class Tally {
   }
 
   /** Books exactly that command. It ends as pay does. To reject it, execute { reject: { entry } }. */
-  approve({ command }: Waiting, id = ''): Promise<Receipt> {
-    return this.#send(() => encodeCommand({ ...command, id }));
+  approve({ command, attachment }: Waiting, id = ''): Promise<Receipt> {
+    return this.#send(() => ({ ...encodeCommand({ ...command, id }), ...(attachment?.length && { attachment: Buffer.from(attachment) }) }));
   }
 
   #send(encode: () => Encoded): Promise<Receipt> {

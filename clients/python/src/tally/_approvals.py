@@ -17,10 +17,12 @@ class Waiting:
     approver: str
     expires: datetime
     command: LedgerCommand  # with its reference and memo
+    attachment: bytes = b""  # the memo's own bytes, if they are not UTF-8
 
 
 def _waiting(w: WaitingCommand) -> Waiting:
-    return Waiting(w.command.approve.entry, w.command.approve.submitter, w.approver, EPOCH + w.expires_ms * MILLISECOND, w.command)
+    approve, expires = w.command.approve, EPOCH + w.expires_ms * MILLISECOND
+    return Waiting(approve.entry, approve.submitter, w.approver, expires, w.command, w.attachment)
 
 
 async def read_approvals(node: Node, start: int) -> tuple[list[Waiting], int]:

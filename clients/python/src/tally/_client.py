@@ -66,7 +66,7 @@ class Tally:
         Raises RefusedError, WaitingError, RetryableError if it was never sent, or UnknownOutcomeError. Cancelling it stops no payment.
         After an UnknownOutcomeError, give its id: all calls with one id and payment are one entry, with one outcome.
         """
-        return await self._send(encode_payment(source, target, amount, reference, date, payee, asset, after), memo, id)
+        return await self._send(encode_payment(source, target, amount, reference, date, payee, asset, after), str.encode(memo), id)
 
     async def execute(self, fields: Mapping[str, object], *, id: str | None = None) -> Receipt:
         """Books any command of the ledger, given as the fields of docs/ledger.md. It ends as pay does.
@@ -74,7 +74,7 @@ class Tally:
         A date may also be a datetime.date or a datetime, and a timeout a timedelta.
         """
         command = read_fields(fields)
-        return await self._send(encode_command(command), command.memo, id or command.id or None)
+        return await self._send(encode_command(command), command.memo.encode(), id or command.id or None)
 
     async def approvals(self) -> list[Waiting]:
         """Lists the commands that wait and that you have sent or may approve, oldest first, on the word of two voters."""
@@ -86,11 +86,11 @@ class Tally:
 
     async def approve(self, waiting: Waiting, *, id: str | None = None) -> Receipt:
         """Books exactly that command. It ends as pay does. To reject it, execute {"reject": {"entry": waiting.entry}}."""
-        return await self._send(encode_command(waiting.command), waiting.command.memo, id)
+        return await self._send(encode_command(waiting.command), waiting.attachment or waiting.command.memo.encode(), id)
 
-    async def _send(self, command: bytes, memo: str, id: str | None) -> Receipt:
+    async def _send(self, command: bytes, memo: bytes, id: str | None) -> Receipt:
         identity = self._nodes.dialer.credentials.identity
-        call = Call(command, str.encode(memo), identity.name, id)
+        call = Call(command, memo, identity.name, id)
         try:
             self._nodes.check_usable()
             if "client" not in identity.roles:

@@ -2226,8 +2226,10 @@ type WaitingCommand struct {
 	// The command with its reference and memo, and with "approve" filled in. To approve it, give it an id and execute it.
 	Command *LedgerCommand `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
 	// Empty if the rule has been ended since.
-	Approver      string `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
-	ExpiresMs     int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Approver  string `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
+	ExpiresMs int64  `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// The memo's own bytes, if they are not UTF-8. The command then has it with replacement characters, so approve it with these as the attachment.
+	Attachment    []byte `protobuf:"bytes,4,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2281,6 +2283,13 @@ func (x *WaitingCommand) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *WaitingCommand) GetAttachment() []byte {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
 }
 
 type CheckBranchRequest struct {
@@ -2862,12 +2871,15 @@ const file_tally_v1_ledger_proto_rawDesc = "" +
 	"\bverified\x18\x01 \x01(\v2\x12.tally.v1.VerifiedR\bverified\x122\n" +
 	"\awaiting\x18\x02 \x03(\v2\x18.tally.v1.WaitingCommandR\awaiting\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\x04H\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"~\n" +
+	"\x05_next\"\x9e\x01\n" +
 	"\x0eWaitingCommand\x121\n" +
 	"\acommand\x18\x01 \x01(\v2\x17.tally.v1.LedgerCommandR\acommand\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\"6\n" +
+	"expires_ms\x18\x03 \x01(\x03R\texpiresMs\x12\x1e\n" +
+	"\n" +
+	"attachment\x18\x04 \x01(\fR\n" +
+	"attachment\"6\n" +
 	"\x12CheckBranchRequest\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"+\n" +
 	"\x13CheckBranchResponse\x12\x14\n" +

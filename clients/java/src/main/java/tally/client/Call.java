@@ -31,13 +31,12 @@ final class Call {
   SavedEntry saved;
   ByteString result;
 
-  Call(ByteString command, String memoText, UUID given, String submitter, Deadline deadline) {
+  Call(ByteString command, ByteString memo, UUID given, String submitter, Deadline deadline) {
     sent = given != null; // An earlier call may have sent it.
     id = sent ? given : newId();
     if (id.version() != 7 || id.variant() != 2) {
       throw new IllegalArgumentException("the id must be a UUID of version 7");
     }
-    ByteString memo = ByteString.copyFromUtf8(memoText);
     if (memo.size() > Leaves.MAX_PAYLOAD - command.size()) {
       throw new IllegalArgumentException("a payment with its memo may have at most 1 MiB");
     }

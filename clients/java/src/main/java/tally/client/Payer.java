@@ -41,7 +41,7 @@ final class Payer implements AutoCloseable {
     resultReaders.allowCoreThreadTimeOut(true);
   }
 
-  Call send(ByteString command, String memo, UUID id, Deadline deadline) {
+  Call send(ByteString command, ByteString memo, UUID id, Deadline deadline) {
     Call call = new Call(command, memo, id, identity.name(), deadline);
     try {
       nodes.checkUsable();

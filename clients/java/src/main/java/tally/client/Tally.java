@@ -1,5 +1,6 @@
 package tally.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -116,18 +117,25 @@ public final class Tally implements AutoCloseable {
     return found;
   }
 
-  /** Books exactly that command, as {@code execute(waiting.command())} does. To reject it, execute a {@code RejectCommand} with its entry. */
+  /** Books exactly that command, and ends as {@link #pay(Payment)} does. To reject it, execute a {@code RejectCommand} with its entry. */
   public Receipt approve(Waiting waiting) throws TallyException {
-    return execute(waiting.command());
+    return approve(waiting, null);
+  }
+
+  /** As {@link #approve(Waiting)}, under the id of an {@link UnknownOutcomeException}. */
+  public Receipt approve(Waiting waiting, UUID id) throws TallyException {
+    ByteString memo = waiting.attachment().isEmpty() ? waiting.command().getMemoBytes() : waiting.attachment();
+    return await(payer.send(Commands.encode(waiting.command()), memo, id, Deadline.after(timeout)));
   }
 
   private Call send(Payment payment, UUID id) {
-    return payer.send(Commands.encode(payment), payment.memo(), id, Deadline.after(timeout));
+    return payer.send(Commands.encode(payment), ByteString.copyFromUtf8(payment.memo()), id, Deadline.after(timeout));
   }
 
   private Call send(LedgerCommand command, UUID id) {
     UUID given = id != null || command.getId().isEmpty() ? id : UUID.fromString(command.getId());
-    return payer.send(Commands.encode(command), Checks.unicode("the memo", command.getMemo()), given, Deadline.after(timeout));
+    ByteString memo = ByteString.copyFromUtf8(Checks.unicode("the memo", command.getMemo()));
+    return payer.send(Commands.encode(command), memo, given, Deadline.after(timeout));
   }
 
   private static Receipt await(Call call) throws TallyException {

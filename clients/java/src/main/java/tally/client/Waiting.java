@@ -1,5 +1,6 @@
 package tally.client;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Instant;
 import tally.v1.Common.Freshness;
@@ -12,11 +13,13 @@ import tally.v1.LedgerCommandOuterClass.LedgerCommand;
  * A command that waits for its approver.
  *
  * @param command with its reference and memo
+ * @param attachment the memo's own bytes, if they are not UTF-8
  */
-public record Waiting(long entry, String submitter, String approver, Instant expires, LedgerCommand command) {
+public record Waiting(long entry, String submitter, String approver, Instant expires, LedgerCommand command, ByteString attachment) {
   static Waiting of(WaitingCommand w) {
     LedgerCommand c = w.getCommand();
-    return new Waiting(c.getApprove().getEntry(), c.getApprove().getSubmitter(), w.getApprover(), Instant.ofEpochMilli(w.getExpiresMs()), c);
+    Instant expires = Instant.ofEpochMilli(w.getExpiresMs());
+    return new Waiting(c.getApprove().getEntry(), c.getApprove().getSubmitter(), w.getApprover(), expires, c, w.getAttachment());
   }
 
   /** Returns one node's word on a page, without the index at which it stood, in which two nodes may differ. */
