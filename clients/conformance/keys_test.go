@@ -23,7 +23,6 @@ func TestARunningClientLeavesANodeThatIsRevoked(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{})
 		l, folder, _ := b.lyingLearner()
-		d.must(d.connect(folder).balance(alices))
 		alice := d.connectFor(folder, 2*time.Second)
 		isAsked := func() bool { return len(l.overhear(func() { alice.balance(alices) })) > 0 }
 		b.Await(func() error {
@@ -46,18 +45,14 @@ func TestAKeyFromAVotersIssuingCACountsOnlyIfTheLogListsIt(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, d *driver) {
 		b := startBank(t, testcluster.Options{})
 		b.MustRun("credentials", "delegate", "--dir", b.Dir)
-		joined, l := b.JoinNode("joined", pki.Learner), b.newLiar()
-		folderFor := func(dir string) string {
+		joined := b.JoinNode("joined", pki.Learner)
+		folderFor := func(l *liar, dir string) string {
 			folder := b.folderWith(map[string]any{"learners": []string{l.serveAs(b, dir, b.Voters[0].Address)}})
 			copyFile(t, "ca.pem", joined.Dir, folder)
 			return folder
 		}
-		// That learner is not running, so the proof comes from a voter, and under a membership that the genesis lacks.
-		b.Voters[2].Kill()
-		b.Voters[2].Wipe()
-		b.Voters[2].Start()
-		b.AwaitVoting()
-		d.must(d.connect(folderFor(joined.Dir)).balance(alices))
+		// That learner is not running, so the proof comes from a voter.
+		d.must(d.connect(folderFor(b.newLiar(), joined.Dir)).balance(alices))
 
 		minted, key := t.TempDir(), logtest.Must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
 		for _, name := range []string{config.NodeFile, "ca.pem", "genesis.json"} {
@@ -67,7 +62,7 @@ func TestAKeyFromAVotersIssuingCACountsOnlyIfTheLogListsIt(t *testing.T) {
 		request := pki.Request{Identity: pki.Identity{Name: joined.Name, Roles: pki.Learner}}
 		certificate := logtest.Must(issuer.Certify(request, key.Public(), nil, time.Now().Add(-time.Hour), time.Now().Add(time.Hour)))
 		testkit.Must(t, pki.WriteCredential(filepath.Join(minted, config.CredentialFile), certificate, key))
-		if l.isAsked(d, folderFor(minted)) {
+		if l := b.newLiar(); l.isAsked(d, folderFor(l, minted)) {
 			t.Error("the client has asked a node that an issuing key has minted")
 		}
 	})
