@@ -172,11 +172,12 @@ func (n needs) unmet(ctx context.Context, log *store.Store) (lacks []string, _ e
 	if err != nil {
 		return nil, err
 	}
-	if n.runs.End == 0 && len(held) > 0 {
-		n.runs = runs.Needed{First: held[0].Number, End: held[len(held)-1].Number}
+	needed := n.runs
+	if needed.End == 0 && len(held) > 0 {
+		needed = runs.Needed{First: held[0].Number, End: held[len(held)-1].Number}
 	}
 	var lacked []uint64
-	for number := n.runs.First; number < n.runs.End; number++ {
+	for number := needed.First; number < needed.End; number++ {
 		if _, has := slices.BinarySearchFunc(held, number, func(id runs.ID, number uint64) int { return cmp.Compare(id.Number, number) }); !has {
 			lacked = append(lacked, number)
 		}
