@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/singleflight"
@@ -22,6 +23,8 @@ type Volume struct {
 	Folder   string
 	// Unseen says that the folder is not the archive on this host, and need not be. Only the data folder is then known to be without it.
 	Unseen bool
+	// Unmoved says that the node is on record to have had its archive in no other place.
+	Unmoved bool
 	mark.Nearness
 	// RunsEnd is above the number of each run of old references that it holds or needs.
 	RunsEnd uint64
@@ -33,7 +36,7 @@ var locating singleflight.Group
 // Volume describes the disk of the data folder.
 func (h Holder) Volume(ctx context.Context) (Volume, error) {
 	v, err := h.findArchive(ctx)
-	if err == nil && v.Nearness == (mark.Nearness{}) && h.Places != nil {
+	if err == nil && h.Places != nil {
 		err = h.findFormer(ctx, &v)
 	}
 	if err == nil {
@@ -68,8 +71,10 @@ func (h Holder) findFormer(ctx context.Context, v *Volume) error {
 	if err != nil {
 		return err
 	}
+	places = slices.DeleteFunc(places, func(place string) bool { return place == "" || filepath.Clean(place) == v.Folder })
+	v.Unmoved = len(places) == 0 || len(places) == 1 && v.Folder == "" && strings.Contains(places[0], "://") // That one is the server in use.
 	for _, place := range places {
-		if place == "" || strings.Contains(place, "://") || filepath.Clean(place) == v.Folder {
+		if v.Nearness != (mark.Nearness{}) || strings.Contains(place, "://") {
 			continue
 		}
 		old, err := archive.Open(place, o.Genesis)

@@ -98,7 +98,7 @@ func (c Copies) GetVolume(ctx context.Context, _ *tallyv1.GetVolumeRequest) (*ta
 	if err != nil {
 		return nil, copyError(err)
 	}
-	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID, Unseen: v.Unseen, RunsEnd: v.RunsEnd}, nil
+	return &tallyv1.GetVolumeResponse{Archived: v.Archived, Folder: strings.ToValidUTF8(v.Folder, "?"), Within: v.Within, Id: v.ID, Unseen: v.Unseen, RunsEnd: v.RunsEnd, Unmoved: v.Unmoved}, nil
 }
 
 // EncodeCopy gives a copy's message.

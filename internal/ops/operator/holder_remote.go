@@ -89,7 +89,7 @@ func (h remoteHolder) Volume(ctx context.Context) (retention.Volume, error) {
 	if err != nil {
 		return retention.Volume{}, h.explain(err)
 	}
-	return retention.Volume{Archived: a.GetArchived(), Folder: a.GetFolder(), Unseen: a.GetUnseen(), RunsEnd: a.GetRunsEnd(), Nearness: mark.Nearness{Within: a.GetWithin(), ID: a.GetId()}}, nil
+	return retention.Volume{Archived: a.GetArchived(), Folder: a.GetFolder(), Unseen: a.GetUnseen(), Unmoved: a.GetUnmoved(), RunsEnd: a.GetRunsEnd(), Nearness: mark.Nearness{Within: a.GetWithin(), ID: a.GetId()}}, nil
 }
 
 func (h remoteHolder) explain(err error) error {

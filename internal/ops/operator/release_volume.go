@@ -56,7 +56,7 @@ func (o *Operator) checkVolume(ctx context.Context, r Release, h holder, others 
 		}
 	}
 	// An earlier place of the archive may lie on this disk, and be known to the nodes by another path.
-	if own.Archived && !own.Unseen && len(done.Keep) == 0 {
+	if own.Archived && !own.Unseen && !own.Unmoved && len(done.Keep) == 0 {
 		listed, err := readAll(ctx, h, retention.Reading{To: first - first%archive.PackSize, Archived: true}, r.Patience)
 		if err == nil && len(listed.Lacks) > 0 {
 			err = errors.New(cmp.Or(listed.Damage, "it runs an earlier release, which does not look; stop it, and run tally release --config on its host"))

@@ -682,7 +682,9 @@ type GetVolumeResponse struct {
 	// The folder is not the archive on this host, and the node needs no access to it.
 	Unseen bool `protobuf:"varint,5,opt,name=unseen,proto3" json:"unseen,omitempty"`
 	// Above the number of each run of old references that it holds or needs.
-	RunsEnd       uint64 `protobuf:"varint,6,opt,name=runs_end,json=runsEnd,proto3" json:"runs_end,omitempty"`
+	RunsEnd uint64 `protobuf:"varint,6,opt,name=runs_end,json=runsEnd,proto3" json:"runs_end,omitempty"`
+	// It has had its archive in no other place.
+	Unmoved       bool `protobuf:"varint,7,opt,name=unmoved,proto3" json:"unmoved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +759,13 @@ func (x *GetVolumeResponse) GetRunsEnd() uint64 {
 		return x.RunsEnd
 	}
 	return 0
+}
+
+func (x *GetVolumeResponse) GetUnmoved() bool {
+	if x != nil {
+		return x.Unmoved
+	}
+	return false
 }
 
 // Gap is the entries from first up to end.
@@ -862,14 +871,15 @@ const file_tally_v1_retention_proto_rawDesc = "" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"\x12\n" +
-	"\x10GetVolumeRequest\"\xa2\x01\n" +
+	"\x10GetVolumeRequest\"\xbc\x01\n" +
 	"\x11GetVolumeResponse\x12\x1a\n" +
 	"\barchived\x18\x01 \x01(\bR\barchived\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x16\n" +
 	"\x06within\x18\x03 \x01(\bR\x06within\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06unseen\x18\x05 \x01(\bR\x06unseen\x12\x19\n" +
-	"\bruns_end\x18\x06 \x01(\x04R\arunsEnd*`\n" +
+	"\bruns_end\x18\x06 \x01(\x04R\arunsEnd\x12\x18\n" +
+	"\aunmoved\x18\a \x01(\bR\aunmoved*`\n" +
 	"\vCopyVerdict\x12\x1c\n" +
 	"\x18COPY_VERDICT_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16COPY_VERDICT_SET_ASIDE\x10\x01\x12\x17\n" +
