@@ -18,7 +18,10 @@ A reference is new only if it was never tried, so the rest of a batch passes tho
 
 The flag names the batch, so that no script can keep it for good. An index would also have waived payments by hand that the user was never told of.
 
-What is left: a file in which every reference has changed is not tied to a batch that is complete, or over six days old. It equals next month's file.
+The first build refused every file while a recent batch had forgotten its lines, and the checker's clerk, whose ledger has little room, could never finish.
+Now such a batch stops only a file that shares a reference with it, and has fewer booked references than it has lines.
+
+What is left: a file in which every reference has changed is not tied to a batch that is complete, over six days old, or has forgotten its lines. It equals next month's file.
 
 Two queries of version 7 make this cheap. Under version 6 the sender asks for each reference by itself, which is slow for a large file, and cannot tell a refused reference from a new one.
 **Cost.** An owner that has ever left a batch unfinished, or whose references are made, asks two queries for about each thousand lines of a new file. It was not timed.

@@ -102,10 +102,23 @@ func (c *correction) findNewLines(ctx context.Context) error {
 	return err
 }
 
-// during says that one of some entries, which are in order, came while a batch was open.
-func during(b ledger.PastBatch, entries []uint64) bool {
-	at, _ := slices.BinarySearch(entries, b.Began)
-	return at < len(entries) && (b.Closed == 0 || entries[at] <= b.Closed)
+// countDuring counts those of some entries, which are in order, that came while a batch was open.
+func countDuring(b ledger.PastBatch, entries []uint64) int {
+	first, _ := slices.BinarySearch(entries, b.Began)
+	return max(0, countUpToClose(b, entries)-first)
+}
+
+func countUpToClose(b ledger.PastBatch, entries []uint64) int {
+	if b.Closed == 0 {
+		return len(entries)
+	}
+	end, _ := slices.BinarySearch(entries, b.Closed+1)
+	return end
+}
+
+// hasAllOf says that as many of the file's references were booked by a batch's end as that has lines booked.
+func (c *correction) hasAllOf(b ledger.PastBatch) bool {
+	return countDuring(b, c.booked) >= int(b.Booked-b.Repeated) && countUpToClose(b, c.booked) >= int(b.Booked)
 }
 
 // compare gives a [repeat] if the file may correct a batch, and lacks a reference under which that may have paid a new line.
@@ -117,13 +130,13 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 	}
 	// A batch whose refused lines have all been paid since is as complete as one that had none.
 	recent := (b.Unsent || !b.Settled) && c.isRecent(b)
-	shares := during(b, c.tried)
+	shares := countDuring(b, c.tried) > 0
 	// The payment of a line that was booked before is older than the batch, and the ledger may have lost its note.
 	mayHaveEqual := newestEqual > b.Began || b.Unlisted > 0 || b.Repeated > 0 && (newestEqual != 0 || shares)
 	byContents := isUnfinished(b) && mayHaveEqual && (recent || shares)
 	if !byName && !byContents {
 		return nil
-	} else if b.Unlisted > 0 {
+	} else if b.Unlisted > 0 && (shares || c.madeFor[b.Name] != 0) && !c.hasAllOf(b) { // A batch that is only recent would stop every file.
 		return repeat(fmt.Sprintf("the batch %s no longer lists what it has paid", b.Name))
 	}
 	lacking, err := c.lackingLines(ctx, b)
@@ -141,7 +154,9 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 	lacking = append(likely[:min(len(likely), readsAtOnce)], lacking...)
 	return readEach(ctx, c.Cluster, c.Patience, len(lacking), func(ctx context.Context, i int) error {
 		paid, err := c.commandAt(ctx, lacking[i])
-		if errors.Is(err, client.ErrPruned) {
+		if errors.Is(err, client.ErrPruned) && newestEqual == 0 && !byName { // No payment that the ledger has noted equals a new line.
+			return nil
+		} else if errors.Is(err, client.ErrPruned) {
 			return repeat(fmt.Sprintf("the batch %s has paid a line that this file lacks, in entry %d, which is pruned", b.Name, lacking[i]))
 		} else if err != nil {
 			return err
@@ -170,7 +185,7 @@ func (c *correction) mayHaveName(ctx context.Context, b ledger.PastBatch) (bool,
 	switch {
 	case len(c.madeFor) == 0:
 		return false, nil
-	case during(b, c.booked), c.madeFor[b.Name] != 0 && !b.Unsent:
+	case countDuring(b, c.booked) > 0, c.madeFor[b.Name] != 0 && !b.Unsent:
 		return true, nil
 	case b.Unsent, !c.isRecent(b), b.Unlisted >= b.Booked: // The rest of a batch with unsent lines has new references of its name.
 		return false, nil
@@ -192,7 +207,7 @@ func (c *correction) mayHaveName(ctx context.Context, b ledger.PastBatch) (bool,
 
 // lackingLines gives the entries of a batch's booked lines that are not in the file. It gives none if the file is exactly the batch's rest.
 func (c *correction) lackingLines(ctx context.Context, b ledger.PastBatch) (entries []uint64, _ error) {
-	listed, err := c.listBooked(ctx, b.Name, 0, b.Booked)
+	listed, err := c.listBooked(ctx, b.Name, b.Unlisted, b.Booked)
 	if err != nil {
 		return nil, err
 	}

@@ -58,6 +58,18 @@ func TestALineThatItsBatchFoundBookedIsNotPaidByTheCorrection(t *testing.T) {
 	})
 }
 
+func TestABatchThatHasForgottenItsLinesStopsOnlyAFileThatMayLackThem(t *testing.T) {
+	inBothVersions(t, func(w *world) {
+		w.begin(w.terms.Version, map[string]uint64{"closed_lines": 64})
+		w.want(w.job("may", "1,2,7,3/2027 1,2,8,A 1,999,5,B"), "2 booked")
+		w.must(ledger.CloseBatch{Batch: "may"})
+		w.want(w.job("many", numbered("1,4,1", 200)), "ok")
+		w.want(w.job("may-2", "1,2,7,Mar-27 1,2,8,A 1,3,5,B"), "the batch may no longer lists")
+		w.want(w.job("other", "1,5,1,C 1,4,1,N0"), "ok, 1 booked, 1 before")
+		w.want(w.job("may-2", "1,2,7,3/2027 1,2,8,A 1,3,5,B 1,3,6,D"), "ok, 2 booked, 2 before")
+	})
+}
+
 func TestTheRestOfABatchAndNextMonthsRentsNeedNoFlag(t *testing.T) {
 	inBothVersions(t, func(w *world) {
 		w.want(w.job("january", "1,2,7,JAN-1 1,3,7,JAN-2"), "ok")

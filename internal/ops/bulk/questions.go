@@ -149,6 +149,9 @@ func (j *Job) batchesUnderVersion6(ctx context.Context) ([]ledger.PastBatch, err
 		}
 		// A refused line is as good as unsent, since its reference looks untried.
 		b := ledger.PastBatch{Name: newest[i].Name, File: s.File, Began: s.Began, Booked: s.Booked, Repeated: s.Repeated, Unlisted: s.Unlisted, Unsent: s.Done < s.Lines || s.Refused > 0, PaidBy: j.logTime.UnixMilli()}
+		if !s.Open && i > 0 { // It does not say when.
+			b.Closed = newest[i-1].Began
+		}
 		if b.Unsent && b.Booked > 0 {
 			if begun, err := j.Cluster.Entry(ctx, b.Began, j.fresh); err == nil { // If not, it counts as recent.
 				b.PaidBy = begun.Entry.ID.Time()
