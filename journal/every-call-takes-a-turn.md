@@ -21,6 +21,8 @@ A unary call gets a turn once its request has arrived, and a stream gets one for
 
 - **Go cannot tell a goroutine's processor time,** so the charge is wall time. On a saturated voter that is too much, and reads then get fewer turns, which is what votes need.
   It ends at 1.6 ms a slice, since a longer one has probably waited for a disk. A wait for the log calls `gate.Rest`, and costs nothing.
+- **A query cannot be cut into slices,** and one of 32 KiB can take tens of milliseconds. With only the charge above, a viewer's flood of those still held each payment for 5 to 10 s.
+  So a query keeps one of its name's places while it runs, and afterwards for as long as brings that name down to the share. We did not book that time on the common schedule, since a query that hangs would then stop everybody's reads.
 - **While the schedule is free, a call joins no queue.** Otherwise a program with a few dozen reads in flight would count as a flood, and have its connections braked.
 - **A small call leaves its name's queue as soon as it has its turn.** Only long answers keep a place, which bounds their memory.
 - **Plain balances over frames take a few microseconds,** about as long as a turn. One in 128, at random, pays a slice.

@@ -154,19 +154,22 @@ func (s *Server) Query(ctx context.Context, request *tallyv1.QueryRequest) (*tal
 	if err := r.awaitLogTime(ctx, request.GetAtTimeMs()); err != nil {
 		return nil, err
 	}
-	query, err := r.searched(ctx, request.GetQuery())
-	if err != nil {
-		return nil, err
-	}
-	same := s.Replica.SameState()
-	answer, found, err := r.query(query)
+	response, same := &tallyv1.QueryResponse{AtTimeMs: request.GetAtTimeMs()}, s.Replica.SameState()
+	err = gate.Uncut(ctx, func() error {
+		query, err := r.searched(ctx, request.GetQuery())
+		if err == nil {
+			response.Answer, response.Found, err = r.query(query)
+		}
+		return err
+	})
 	if err == nil {
 		err = r.confirmView(ctx, same)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &tallyv1.QueryResponse{Verified: r.verified(), Found: found, Answer: answer, AtTimeMs: request.GetAtTimeMs()}, nil
+	response.Verified = r.verified()
+	return response, nil
 }
 
 // awaitLogTime returns as soon as the node has a certificate of that time or later.

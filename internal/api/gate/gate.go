@@ -238,6 +238,19 @@ func Turn(ctx context.Context) error {
 	return nil
 }
 
+// Uncut does work that may take many slices, and cannot pause between them. Call it from the handler's goroutine.
+func Uncut(ctx context.Context, work func() error) error {
+	c, guarded := ctx.Value(callKey{}).(*call)
+	if !guarded {
+		return work()
+	}
+	if err := c.awaitTurn(ctx, true); err != nil {
+		return err
+	}
+	defer c.payForOverrun()
+	return work()
+}
+
 // Rest ends the call's turn. Call it from the handler's goroutine.
 func Rest(ctx context.Context) {
 	if c, guarded := ctx.Value(callKey{}).(*call); guarded {

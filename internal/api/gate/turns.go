@@ -198,6 +198,20 @@ func (c *call) enqueue(ctx context.Context) error {
 	return err
 }
 
+// payForOverrun ends a turn, but keeps its place empty for as long as brings the name's work down to the share of the cores.
+// Only that name pays, since the time may have been a wait.
+func (c *call) payForOverrun() {
+	const longest = time.Second
+	turns, overrun := c.gate.turns, time.Since(c.turn.began)-longestSlice
+	if c.endSlice(); overrun <= 0 {
+		c.leavePlace()
+		return
+	}
+	owing := &call{gate: c.gate, name: c.name, turn: c.turn}
+	c.turn = turn{}
+	time.AfterFunc(min(longest, time.Duration(float64(overrun)*(float64(turns.perName)/turns.cores-1))), owing.leavePlace)
+}
+
 func (c *call) leaveTurn() {
 	c.endSlice()
 	c.leavePlace()

@@ -107,3 +107,16 @@ func TestACallThatRestsIsNotChargedAndHoldsUpNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestCostlyQueriesTakeOnlyTheirShareOfTheProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cost = 35 * time.Millisecond
+		answered := calls(t, oneCore(), "viewer", 20, func(ctx context.Context) error {
+			return Uncut(ctx, func() error { time.Sleep(cost); return nil })
+		})
+		if cores := float64(answered) * cost.Seconds() / 10; cores < 0.8 || cores > 1.1 {
+			t.Errorf("they took %.2f cores, and have one", cores)
+		}
+		time.Sleep(time.Second) // Their places come free.
+	})
+}
