@@ -106,6 +106,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [crowds](crowds.md) | Crowds that connect, and crowds that lack time | |
 | [what-a-crowd-costs](what-a-crowd-costs.md) | What a crowd's command costs, and what limits the peak | |
 | [member-clients](member-clients.md) | Clients for Java, Python and Node | |
+| [members-learn-keys](members-learn-keys.md) | How those clients learn which node keys count | |
 | [clients-catch-up](clients-catch-up.md) | Bringing the other clients level with Go's | |
 | [one-stream-of-movements](one-stream-of-movements.md) | Why `Movements` is one stream, with a fallback | |
 
