@@ -159,50 +159,51 @@ func (l *steadyLoad) advance(c *testcluster.Cluster) {
 }
 
 func TestFollowsEveryVoterBeingReplaced(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Learners: 1})
-	ctx, admin := c.Context(), c.Client("admin")
-	early := logtest.Must(admin.Submit(ctx, note("before")))
-	bare := logtest.Must(admin.Entry(ctx, early.Index, early.Fresh())).Record
-	bare.State, bare.ResultProof = nil, nil // A state hash may have passed it by now, and this file is to be one without.
-	files := [][]byte{logtest.Must(json.Marshal(logtest.Must(admin.Trust().Evidence(bare))))}
-	load := startLoad(ctx, t, admin)
-	for _, old := range c.Voters {
-		next := c.AddNode(old.Name+"2", pki.Voter)
-		next.Start()
-		c.MustRun("replace", old.Name, "--with", next.Address)
-		next.AwaitReady()
-		load.advance(c)
-		old.Kill()
-		load.advance(c)
-	}
-	load.stop()
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{Learners: 1})
+		ctx, admin := c.Context(), c.Client("admin")
+		early := logtest.Must(admin.Submit(ctx, note("before")))
+		bare := logtest.Must(admin.Entry(ctx, early.Index, early.Fresh())).Record
+		bare.State, bare.ResultProof = nil, nil // A state hash may have passed it by now, and this file is to be one without.
+		files := [][]byte{logtest.Must(json.Marshal(logtest.Must(admin.Trust().Evidence(bare))))}
+		load := startLoad(ctx, t, admin)
+		for _, old := range c.Voters {
+			next := c.AddNode(old.Name+"2", pki.Voter)
+			next.Start()
+			c.MustRun("replace", old.Name, "--with", next.Address)
+			next.AwaitReady()
+			load.advance(c)
+			old.Kill()
+			load.advance(c)
+		}
+		load.stop()
 
-	// This client knows only the genesis, whose voters are all gone, and a learner.
-	newcomer := c.Client("admin")
-	late := logtest.Must(newcomer.Submit(ctx, note("after")))
-	logged := clientEntries(ctx, t, newcomer.Reader)
-	for id, index := range load.receipts {
-		if at, ok := logged[id]; !ok || at != index {
-			t.Fatalf("%v has a receipt for index %d, and is at %d", id, index, at)
+		// This client knows only the genesis, whose voters are all gone, and a learner.
+		newcomer := c.Client("admin")
+		late := logtest.Must(newcomer.Submit(ctx, note("after")))
+		logged := clientEntries(ctx, t, newcomer.Reader)
+		for id, index := range load.receipts {
+			if at, ok := logged[id]; !ok || at != index {
+				t.Fatalf("%v has a receipt for index %d, and is at %d", id, index, at)
+			}
 		}
-	}
-	c.Await(func() error {
-		found, err := newcomer.ProveResult(ctx, late.Index)
-		if err == nil {
-			files = append(files, logtest.Must(json.Marshal(logtest.Must(newcomer.Trust().Evidence(found.Record)))))
+		c.Await(func() error {
+			found, err := newcomer.ProveResult(ctx, late.Index)
+			if err == nil {
+				files = append(files, logtest.Must(json.Marshal(logtest.Must(newcomer.Trust().Evidence(found.Record)))))
+			}
+			return err
+		})
+		for i, file := range files {
+			var evidence client.Evidence
+			if err := json.Unmarshal(file, &evidence); err != nil {
+				t.Fatal(err)
+			}
+			if records, err := evidence.Check(c.Genesis); err != nil || (records[0].State != nil) != (i == 1) || i == 1 && len(evidence.Handovers) < 3 {
+				t.Errorf("receipt %d, with %d handovers: %v", i, len(evidence.Handovers), err)
+			}
 		}
-		return err
 	})
-	for i, file := range files {
-		var evidence client.Evidence
-		if err := json.Unmarshal(file, &evidence); err != nil {
-			t.Fatal(err)
-		}
-		if records, err := evidence.Check(c.Genesis); err != nil || (records[0].State != nil) != (i == 1) || i == 1 && len(evidence.Handovers) < 3 {
-			t.Errorf("receipt %d, with %d handovers: %v", i, len(evidence.Handovers), err)
-		}
-	}
 }
 
 func TestATailResumesAtAnotherNode(t *testing.T) {

@@ -267,6 +267,7 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 | [a-suite-that-passes-first-time](a-suite-that-passes-first-time.md) | Why tests failed now and then | |
 | [failures-under-load](failures-under-load.md) | Four tests that failed once on a starved host, and a revoked learner that came back | |
 | [simulated-clusters](simulated-clusters.md) | Running whole clusters under `testing/synctest`, and which tests cannot | |
+| [steadier-tests](steadier-tests.md) | Tests that failed now and then, and what replaced them | |
 | [checks-side-by-side](checks-side-by-side.md) | How the checks were made to fit in a quarter of an hour | |
 | [testing-notaries](testing-notaries.md) | Accidents on real processes with notaries, what they broke, and the fault tests that changed | |
 | [checking-the-promises](checking-the-promises.md) | Checking the promises from outside, under rules 4 | |

@@ -21,7 +21,7 @@ There bytes take 1 ms, since with no delay a loop of requests would never let th
 
 - **A mutex stops the clock.** Five tests hung in the first run. A goroutine waited for a lock whose holder waited for the network, which waited for the clock.
   One lock was the `sync.Once` of `enrol.Keeper`'s shared catch-up, which is now a channel. The other was in the client tests' lying learner, which now has a `wait.Mutex`.
-  A test that hangs so now panics after 15 real minutes, with every stack. The replica's `fetching` is such a lock too, so change it before moving a test that fetches a snapshot.
+  A test that hangs so now panics after 15 real minutes, with every stack.
 - **A client that is made by hand dials the real network,** and finds every node refusing. Three tests failed so, and a test of refusals could pass so.
   The kernel's count of opened TCP connections did not change during the 420 runs below, so no moved test does it.
 - **It gives no exact replay,** and a race in a test stays a race. `TestOneNodesRefusalEndsNoRead` failed once in ten runs. It read with no freshness at a voter that still lacked the account.

@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"encoding/json"
 	"io"
 	"strings"
 	"testing"
 	"time"
 
 	"tally/internal/replica"
+	"tally/internal/replica/snapshot"
 	"tally/internal/storage/store"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
@@ -36,6 +38,14 @@ func (w *world) exporter(source *node) replica.Exporter {
 	}
 }
 
+// exportedSize has a node export its state, and returns how many entries that follows.
+func (w *world) exportedSize(source *node) uint64 {
+	var manifest snapshot.Manifest
+	next := logtest.Must(w.exporter(source)(0))
+	testkit.Must(w.t, json.Unmarshal(logtest.Must(next()).Manifest, &manifest))
+	return manifest.Size
+}
+
 func TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree(t *testing.T) {
 	w := newWorld(t)
 	voters := w.voters()
@@ -44,6 +54,10 @@ func TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree(t *testing.T) {
 	w.agree(voters...)
 	for _, v := range voters[1:] {
 		v.cut(true)
+	}
+	w.transfer() // The others may have signed any earlier state, and a slow voter may still export one of those.
+	for alone := w.size(); w.exportedSize(voters[0]) < alone; {
+		w.step()
 	}
 	testkit.Must(t, n.adopt(voters[0]))
 	time.Sleep(1500 * time.Millisecond) // The store gets its chance to archive.

@@ -155,7 +155,7 @@ func failBack(t *testing.T, options testcluster.Options) {
 
 func TestARetiredVoterKeepsNoOtherFromItsSnapshot(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+	c := testcluster.Start(t, testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 	wiped, a2 := c.Voters[1], replace(c, "a", "a2")
 	c.Prune(a2.Status().GetVerifiedIndex()+1000, a2, wiped, c.Voters[2])
 	wiped.Stop()

@@ -10,9 +10,21 @@ type Mutex struct {
 }
 
 // Lock waits until nobody holds m, and takes it.
-func (m *Mutex) Lock() {
+func (m *Mutex) Lock() { m.slot() <- struct{}{} }
+
+// TryLock takes m if nobody holds it, and reports whether it did.
+func (m *Mutex) TryLock() bool {
+	select {
+	case m.slot() <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (m *Mutex) slot() chan struct{} {
 	m.once.Do(func() { m.held = make(chan struct{}, 1) })
-	m.held <- struct{}{}
+	return m.held
 }
 
 // Unlock lets go of m.

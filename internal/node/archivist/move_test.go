@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"tally/client"
 	"tally/internal/storage/archive"
@@ -17,7 +16,7 @@ import (
 func TestARunningClusterMovesItsArchive(t *testing.T) {
 	t.Parallel()
 	from, to := t.TempDir(), t.TempDir()
-	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", from, "--retain", "1MiB"}})
+	c := testcluster.Start(t, testcluster.Options{Args: []string{"--archive", from, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", from)
 	c.Prune(archive.PackSize, c.Voters...)
 	c.MustRun("archive", "move", from, to, "--keep")
@@ -42,7 +41,7 @@ func TestARunningClusterMovesItsArchive(t *testing.T) {
 func TestAnArchiveWithNoLabelIsNotSound(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	c := testcluster.Start(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c := testcluster.Start(t, testcluster.Options{Args: []string{"--archive", place, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", place)
 	c.Prune(archive.PackSize, c.Voters...)
 	c.MustRun("audit", place)

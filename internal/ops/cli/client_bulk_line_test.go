@@ -14,7 +14,6 @@ import (
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
-	"tally/ledger"
 )
 
 // slowLine takes so long for each byte that comes down.
@@ -46,14 +45,13 @@ func (c slowConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// connectingTakes covers the handshakes on a slow line and a busy machine. A job with less patience gets a client that has connected.
-const connectingTakes = 5 * time.Second
-
 // wantPaidSlowly sends a file over a line on which its answers take longer than the job's patience.
 func wantPaidSlowly(t *testing.T, perByte, patience time.Duration, text string) {
-	s := startSession(t, testcluster.Options{})
-	s.MustRun("open", "2")
-	s.wantPaidSlowly(perByte, patience, text)
+	testcluster.Simulate(t, func(t *testing.T) {
+		s := startSession(t, testcluster.Options{})
+		s.MustRun("open", "2")
+		s.wantPaidSlowly(perByte, patience, text)
+	})
 }
 
 func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
@@ -62,20 +60,11 @@ func (s session) wantPaidSlowly(perByte, patience time.Duration, text string) {
 	settings := s.ClientConfig("admin")
 	settings.InOrder = true
 	settings.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := s.Dial()(ctx, network, address)
 		return slowConn{conn, line}, err
 	}
 	sender := logtest.Must(client.New(settings))
 	defer sender.Close()
-	if patience < connectingTakes {
-		s.Await(func() error {
-			_, err := sender.Query(s.Context(), ledger.BatchQuery("may", ledger.Digest{}), client.Freshness{Barrier: true})
-			return err
-		})
-		line.mu.Lock()
-		line.heard, line.silence = time.Now(), 0 // A stall before the job excuses nothing.
-		line.mu.Unlock()
-	}
 	job := bulk.Job{Cluster: sender, File: logtest.Must(bulkfile.Read("pay", strings.NewReader(payable(text)), bulkfile.Format{})), Batch: "may", Patience: patience}
 	summary, err := job.Run(s.Context())
 	if err != nil || summary.Booked != summary.Commands {
@@ -94,17 +83,17 @@ func TestReceiptsComeInResponsesThatASlowLineCarriesInTime(t *testing.T) {
 
 func TestAFileGoesOnWhileOneResponseIsArriving(t *testing.T) {
 	testkit.Slow(t)
-	s := startAlone(t, testcluster.Options{})
-	s.MustRun("open", "2")
-	s.wantPaidSlowly(100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
+	wantPaidSlowly(t, 100*time.Microsecond, 1500*time.Millisecond, strings.Repeat(`{"opaque": "note"}`+"\n", 500))
 }
 
 func TestAFileWaitsForAListOfPaidLinesThatIsStillArriving(t *testing.T) {
 	testkit.Slow(t)
-	s := startSession(t, testcluster.Options{})
-	s.MustRun("open", "2")
-	text := transferLine(1, 3, 7) + strings.Repeat(transferLine(1, 2, 1), 8000)
-	s.want(4, "1 refused", "bulk", s.writePayable("first", text), "--batch", "may")
-	s.MustRun("open", "3")
-	s.wantPaidSlowly(36*time.Microsecond, 5*time.Second, text)
+	testcluster.Simulate(t, func(t *testing.T) {
+		s := startSession(t, testcluster.Options{})
+		s.MustRun("open", "2")
+		text := transferLine(1, 3, 7) + strings.Repeat(transferLine(1, 2, 1), 8000)
+		s.want(4, "1 refused", "bulk", s.writePayable("first", text), "--batch", "may")
+		s.MustRun("open", "3")
+		s.wantPaidSlowly(36*time.Microsecond, 5*time.Second, text)
+	})
 }

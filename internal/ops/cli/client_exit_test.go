@@ -99,24 +99,26 @@ func TestAnEmptyConnectionVariableIsNotTheDefault(t *testing.T) {
 }
 
 func TestALinePastItsFilesEndIsNeverShownAsBooked(t *testing.T) {
-	s := startSession(t, testcluster.Options{SecondRules: true})
-	s.MustRun("open", "2")
-	admin := s.Client("admin")
-	for i, want := range []ledger.Code{ledger.Invalid, ledger.Denied} { // before the upgrade is finished, and after
-		file := ledger.Digest{byte(i)}
-		logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: file, Round: 1, Lines: 1}, ""))
-		booking := logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: file, Round: 1, Number: 2, Command: ledger.Transfer{From: 1, To: 2, Amount: 9000}}, ""))
-		if stored := logtest.Must(ledger.ParseResult(booking.Result)); booking.Outcome.Code != want || stored.Code.Booked() != (i == 0) {
-			t.Errorf("the outcome is %v, and %v is stored", booking.Outcome.Code, stored.Code)
+	testcluster.Simulate(t, func(t *testing.T) {
+		s := startSession(t, testcluster.Options{SecondRules: true})
+		s.MustRun("open", "2")
+		admin := s.Client("admin")
+		for i, want := range []ledger.Code{ledger.Invalid, ledger.Denied} { // before the upgrade is finished, and after
+			file := ledger.Digest{byte(i)}
+			logtest.Must(admin.Book(s.Context(), ledger.BeginFile{File: file, Round: 1, Lines: 1}, ""))
+			booking := logtest.Must(admin.Book(s.Context(), ledger.FileLine{File: file, Round: 1, Number: 2, Command: ledger.Transfer{From: 1, To: 2, Amount: 9000}}, ""))
+			if stored := logtest.Must(ledger.ParseResult(booking.Result)); booking.Outcome.Code != want || stored.Code.Booked() != (i == 0) {
+				t.Errorf("the outcome is %v, and %v is stored", booking.Outcome.Code, stored.Code)
+			}
+			s.MustRun("upgrade", "finish")
+			index, receipt := fmt.Sprint(booking.Index), filepath.Join(s.dir, fmt.Sprint(i))
+			s.want(0, want.String(), "entry", index, "--receipt", receipt)
+			s.want(0, want.String(), "tail", "--from", index, "--until", s.next(index))
+			s.want(4, want.String(), "lookup", booking.ID.String())
+			s.want(4, want.String(), "verify", receipt)
 		}
-		s.MustRun("upgrade", "finish")
-		index, receipt := fmt.Sprint(booking.Index), filepath.Join(s.dir, fmt.Sprint(i))
-		s.want(0, want.String(), "entry", index, "--receipt", receipt)
-		s.want(0, want.String(), "tail", "--from", index, "--until", s.next(index))
-		s.want(4, want.String(), "lookup", booking.ID.String())
-		s.want(4, want.String(), "verify", receipt)
-	}
-	s.wantBalance(2, 0)
+		s.wantBalance(2, 0)
+	})
 }
 
 func TestFollowWritesAnEntrysLinesTogether(t *testing.T) {

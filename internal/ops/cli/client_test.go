@@ -25,7 +25,7 @@ type session struct {
 
 func startSession(t *testing.T, options testcluster.Options) session {
 	t.Helper()
-	t.Parallel()
+	testcluster.Parallel(t)
 	return startAlone(t, options)
 }
 

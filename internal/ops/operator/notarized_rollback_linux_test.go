@@ -151,7 +151,7 @@ func TestAWitnessVetoesAnUnattendedStart(t *testing.T) {
 	}{
 		"a learner": {testcluster.Options{Learners: 1}, func(t *testing.T, c *testcluster.Cluster) { mustSave(t, c, "pay Alice", c.Learners...) }},
 		"the archive": {
-			testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}},
+			testcluster.Options{Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}},
 			func(_ *testing.T, c *testcluster.Cluster) { c.Prune(1, c.Voters[0]) },
 		},
 	} {
@@ -182,7 +182,7 @@ func TestAnUnattendedStartHearsOutASlowArchive(t *testing.T) {
 		bucket.ServeHTTP(w, r)
 	}))
 	t.Cleanup(slow.Close)
-	c := startNotarized(t, testcluster.Options{Horizon: 5 * time.Second, Args: []string{"--archive", "s3://" + s3test.Bucket + "/archive?endpoint=" + slow.URL, "--retain", "1MiB"}})
+	c := startNotarized(t, testcluster.Options{Args: []string{"--archive", "s3://" + s3test.Bucket + "/archive?endpoint=" + slow.URL, "--retain", "1MiB"}})
 	all := votersAndNotaries(c)
 	rollBack := copyStoppedDisks(t, all)
 	each(all, start)

@@ -169,7 +169,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	})
 	t.Run("the archive", func(t *testing.T) {
 		t.Parallel()
-		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Args: []string{"--archive", t.TempDir(), "--retain", "1MiB"}})
 		rollBack := copyVoters(t, c)
 		c.Prune(1, c.Voters[0])
 		rollBack()
@@ -179,7 +179,7 @@ func TestThreeRestoredHostsAreVetoedByEachKindOfWitness(t *testing.T) {
 	t.Run("an archive that is not mounted yet", func(t *testing.T) {
 		t.Parallel()
 		mount := t.TempDir()
-		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Horizon: 5 * time.Second, Args: []string{"--archive", mount, "--retain", "1MiB"}})
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true, Args: []string{"--archive", mount, "--retain", "1MiB"}})
 		c.Prune(1, c.Voters[0])
 		each(c.Voters, func(n *testcluster.Node) { n.Kill(); reboot(t, n) })
 		testkit.Must(t, errors.Join(os.Rename(mount, filepath.Join(t.TempDir(), "volume")), os.Mkdir(mount, 0o700)))

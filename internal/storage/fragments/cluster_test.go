@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"tally/client"
 	"tally/internal/storage/archive"
@@ -21,7 +20,7 @@ import (
 func TestEveryNodeServesAnEntryThatTwoLearnersHoldBetweenThem(t *testing.T) {
 	t.Parallel()
 	place := t.TempDir()
-	c := testcluster.New(t, testcluster.Options{Learners: 2, Horizon: 5 * time.Second})
+	c := testcluster.New(t, testcluster.Options{Learners: 2})
 	full, thin := c.Learners[0], c.Learners[1]
 	c.MustRun("archive", "init", place)
 	for _, n := range c.Voters {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"tally/client"
 	"tally/internal/storage/archive"
@@ -22,7 +21,7 @@ import (
 
 func startArchiving(t *testing.T, notaries bool) (c *testcluster.Cluster, place string) {
 	place = t.TempDir()
-	c = testcluster.Start(t, testcluster.Options{Learners: 1, NoNotaries: !notaries, Horizon: 5 * time.Second, Args: []string{"--archive", place, "--retain", "1MiB"}})
+	c = testcluster.Start(t, testcluster.Options{Learners: 1, NoNotaries: !notaries, Args: []string{"--archive", place, "--retain", "1MiB"}})
 	c.MustRun("archive", "init", place)
 	return c, place
 }

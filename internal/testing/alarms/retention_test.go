@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"tally/internal/credentials/pki"
 	"tally/internal/testing/kit"
@@ -18,8 +18,8 @@ import (
 )
 
 func startRetaining(t *testing.T) (c *testcluster.Cluster, archive string) {
-	t.Parallel()
-	c, archive = testcluster.New(t, testcluster.Options{Horizon: 5 * time.Second}), t.TempDir()
+	testcluster.Parallel(t)
+	c, archive = testcluster.New(t, testcluster.Options{}), t.TempDir()
 	for _, n := range c.Voters {
 		n.Start("--archive", archive, "--retain", "1MiB")
 	}
@@ -99,7 +99,7 @@ func TestALearnerThatRetentionOutruns(t *testing.T) {
 			return nil
 		}
 		learner.Pause()
-		// That is more than the sockets hold for it. Ids that were all made at once might pass the short horizon.
+		// That is more than the sockets hold for it.
 		for range 10 {
 			c.Fill(40, 100_000)
 		}
@@ -121,38 +121,37 @@ func TestALearnerThatRetentionOutruns(t *testing.T) {
 }
 
 func TestAnArchiveThatCannotBeWritten(t *testing.T) {
-	c, archive := startRetaining(t)
-	c.Prune(1, c.Voters...)
-	cluster := logtest.Must(filepath.Glob(filepath.Join(archive, c.Genesis.ID().String()[:8]+"*")))[0]
-	testkit.Must(t, os.Rename(cluster, cluster+"-away"))
-	testkit.Must(t, os.Symlink(cluster, cluster)) // every use of it fails, and none says that it is missing
-	c.Fill(5000, 300)
-	c.AwaitAnyAlarm("archive_failing")
-	testkit.Must(t, os.Remove(cluster))
-	testkit.Must(t, os.Rename(cluster+"-away", cluster))
-	c.AwaitCleared("archive_failing")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c, archive := startRetaining(t)
+		c.Prune(1, c.Voters...)
+		cluster := logtest.Must(filepath.Glob(filepath.Join(archive, c.Genesis.ID().String()[:8]+"*")))[0]
+		testkit.Must(t, os.Rename(cluster, cluster+"-away"))
+		testkit.Must(t, os.Symlink(cluster, cluster)) // every use of it fails, and none says that it is missing
+		c.Fill(5000, 300)
+		c.AwaitAnyAlarm("archive_failing")
+		testkit.Must(t, os.Remove(cluster))
+		testkit.Must(t, os.Rename(cluster+"-away", cluster))
+		c.AwaitCleared("archive_failing")
+	})
 }
 
 func TestAnArchiveThatGivesAFalseAnswer(t *testing.T) {
-	c, archive := startRetaining(t)
-	paid, a := pay(c), c.Voters[0]
-	c.Prune(paid.Index+1, c.Voters...) // A voter that still held the entry would mend the archive.
-	for _, n := range c.Voters {
-		n.Pause()
-	}
-	damage(t, archive, forge)
-	for _, n := range c.Voters {
-		n.Resume()
-	}
-	if out := c.Run("entry", fmt.Sprint(paid.Index), "--node", a.Address); strings.Contains(out.Stdout, "900 euros") {
-		t.Errorf("a forged entry was served: %s", out.Stdout)
-	}
-	a.AwaitOwnAlarm("archive_damaged")
-	a.Stop()
-	a.Start("--archive", archive, "--retain", "1MiB")
-	a.AwaitReady()
-	a.AwaitOwnAlarm("archive_damaged")
-	damage(t, archive, func(data []byte) []byte { return []byte(strings.ReplaceAll(string(data), "900 euros", "100 euros")) })
-	c.MustRun("entry", fmt.Sprint(paid.Index), "--node", a.Address)
-	a.AwaitCleared("archive_damaged")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c, archive := startRetaining(t)
+		paid, a := pay(c), c.Voters[0]
+		c.Prune(paid.Index+1, c.Voters...) // A voter that still held the entry would mend the archive.
+		synctest.Wait()                    // No node runs until the test waits again.
+		damage(t, archive, forge)
+		if out := c.Run("entry", fmt.Sprint(paid.Index), "--node", a.Address); strings.Contains(out.Stdout, "900 euros") {
+			t.Errorf("a forged entry was served: %s", out.Stdout)
+		}
+		a.AwaitOwnAlarm("archive_damaged")
+		a.Stop()
+		a.Start("--archive", archive, "--retain", "1MiB")
+		a.AwaitReady()
+		a.AwaitOwnAlarm("archive_damaged")
+		damage(t, archive, func(data []byte) []byte { return []byte(strings.ReplaceAll(string(data), "900 euros", "100 euros")) })
+		c.MustRun("entry", fmt.Sprint(paid.Index), "--node", a.Address)
+		a.AwaitCleared("archive_damaged")
+	})
 }

@@ -32,6 +32,7 @@ type Node struct {
 	firstNotary *Node
 	process     process // nil while it is meant to be down
 	logged      int     // the log's length when that process was started
+	spent       bool    // it was killed inside Simulate
 }
 
 // process is one run of a node: a [child.Process], or inside Simulate a [guest].
@@ -76,7 +77,7 @@ func (n *Node) Start(args ...string) {
 }
 
 func (n *Node) launch(args []string) (process, error) {
-	if n.cluster.network == nil || n.userDir != "" {
+	if n.cluster.network == nil || n.userDir != "" || n.spent {
 		n.cluster.needProcesses()
 		return child.Start(n.logPath(), args...)
 	}
@@ -123,8 +124,15 @@ func (n *Node) stop() error {
 	return err
 }
 
-// Kill ends the node with SIGKILL.
+// Kill ends the node with SIGKILL. Inside Simulate its connections end first, so it can tell nobody. But it closes its files
+// in good order, so it may not be started again.
 func (n *Node) Kill() {
+	if g, simulated := n.process.(*guest); simulated {
+		g.host.Close()
+		_ = n.stop() // It may well fail, with no network.
+		n.spent = true
+		return
+	}
 	n.child().Signal(syscall.SIGKILL)
 	_ = n.Wait()
 }

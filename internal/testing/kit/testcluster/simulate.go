@@ -28,7 +28,7 @@ var networks sync.Map // of the tests that run inside Simulate
 // Simulate runs a test in parallel with others, under testing/synctest. The clusters that it makes run in this process, on a network in memory and on real files.
 // The clock moves only when every goroutine waits, so a busy machine makes the test slower, and no timeout earlier.
 //
-// Any t.Run goes around it. The test cannot kill or pause a node, start a branch, or use a real socket: see [Cluster.Dial] and [Cluster.Listen].
+// Any t.Run goes around it. The test cannot pause a node, start one that it has killed, start a branch, or use a real socket: see [Cluster.Dial] and [Cluster.Listen].
 // Voters talk as they do through a proxy, with no UDP, and no sweep reads a client's connection.
 func Simulate(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
@@ -129,6 +129,7 @@ func (c *Cluster) needProcesses() {
 
 // guest is a tally command that runs in the test's process.
 type guest struct {
+	host *memnet.Host
 	stop context.CancelFunc
 	done chan struct{}
 	err  error
@@ -142,7 +143,7 @@ func startGuest(host *memnet.Host, logPath string, args []string) (*guest, error
 	program, args := programFor(args)
 	program.Network = host
 	ctx, stop := context.WithCancel(context.Background())
-	g := &guest{stop: stop, done: make(chan struct{})}
+	g := &guest{host: host, stop: stop, done: make(chan struct{})}
 	go func() {
 		defer close(g.done)
 		defer log.Close()

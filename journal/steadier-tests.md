@@ -1,0 +1,53 @@
+# Tests that failed now and then, and what replaced them
+
+Five of nine whole runs of CI had passed before 02f908de. A model went through the tests that [ci-9](bugs/ci-9.md) to [ci-14](bugs/ci-14.md) had left. This page lists every test that it changed.
+
+## Moved to the simulated clock
+
+Their assertions and limits of time are unchanged. There a voter reads each client on its own goroutine, and not in sweeps, and talks to its peers with no UDP. Other tests keep both.
+
+| test | how a stall failed it | what else changed |
+|---|---|---|
+| `TestAFileGoesOnWhileOneResponseIsArriving` | Its job has 1.5 s of patience. | Stricter. Its client used to connect before the job began, and the handshakes now count too. |
+| `TestAFileGoesOnWhileItsReceiptsArrive`, `TestReceiptsComeInResponsesThatASlowLineCarriesInTime`, `TestAFileWaitsForAListOfPaidLinesThatIsStillArriving` | The same, with 5 s. | Nothing. |
+| `TestALinePastItsFilesEndIsNeverShownAsBooked` | `upgrade finish` rightly refuses while a voter does not answer. | Nothing. |
+| `TestFollowsEveryVoterBeingReplaced` | Under the race detector its learner once confirmed nothing for 5 s. That was never traced. On this clock it can fail so only for a bug. | A retired voter is killed by ending its connections first. It never starts again. `TestEveryVoterIsReplacedUnderLoad` keeps real processes. |
+| `TestOnlyAStreamThatAsksGetsJointProofs` | A voter refuses after 3 s with no quorum. | Nothing. |
+| `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | A starved voter forgets what it expects. | Stricter. It used to try until it passed, and now has one try. |
+| `TestAnArchiveThatGivesAFalseAnswer`, `TestAnArchiveThatCannotBeWritten` | Their filler expired: see below. | The first paused its voters while it forged the archive. It now forges while the clock stands. |
+
+The replica's lock `fetching` is held across waits, so it has become a `wait.Mutex`. A simulated node can now fetch a snapshot.
+
+## A short horizon that had no purpose left
+
+Many tests that prune gave their clusters a horizon of 5 s. Retention does not wait for ids to be forgotten, so all that it did there was to let a burst of filler expire on a slow host.
+These tests have the default of a minute, and are otherwise unchanged. Their filler still fails them on any error. A voter of theirs that takes a snapshot has more ids to borrow than before.
+
+| package | tests |
+|---|---|
+| `internal/testing/alarms` | Those of `retention_test.go`, with `TestALearnerThatRetentionOutruns` |
+| `internal/node/archivist` | `TestARunningClusterMovesItsArchive`, `TestAnArchiveWithNoLabelIsNotSound` |
+| `internal/storage/fragments`, `internal/storage/roots` | Those of `cluster_test.go` |
+| `internal/voter` | `TestARetiredVoterKeepsNoOtherFromItsSnapshot` |
+| `internal/ops/operator` | `TestTheArchiveFindsOutAVoterThatGoesBackAndIsSlowToStart`, `TestAnUnattendedStartHearsOutASlowArchive`, and the archive's cases of `TestAWitnessVetoesAnUnattendedStart` and `TestThreeRestoredHostsAreVetoedByEachKindOfWitness` |
+
+The short horizon stays where ids must be forgotten, as in the tests of successors, files and clients, and beside earlier releases.
+
+## Races in a test
+
+| test | cause | change |
+|---|---|---|
+| `TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree` | The voter could export a state that the two others had signed before they were cut off, and the learner then rightly archived. With that voter held back, 1 of 3 runs failed with the message of this test. | It waits until the voter exports a state from after the cut. Held back as before, 40 of 40 runs passed. The assertion is unchanged. |
+
+## More room, which is no cure
+
+`TestDeafStreamsHoldUpNoReceipt` is unchanged. Under the race detector it now runs with no other cluster of its lane beside it. It tests the sweeps, so it needs real sockets.
+
+## Left as they were
+
+| test | why |
+|---|---|
+| `TestLearnersOfTheLastReleaseServeThroughARollingUpgrade` | It runs an earlier release, so it needs the real clock. A log that stands for 2 s fails it. To repeat its reads would hide a learner that is fed only now and then. |
+| The tests of `sweeper_test.go`, `deaf_test.go` and `slow_test.go` in `internal/api` | They need real sockets. Two voters that stall for 3 s fail them. |
+| `TestSlowCommandsNameTheirStage` | It still asks again when the alarm blames the processors. The store syncs under plain mutexes, which would stop a simulated clock. |
+| `TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash`, the tests of `server`, `TestACallerPaysForAFrameBeforeItGetsMemory`, the checker's final reads | They have failed only at many times the load of CI, after 10 s to 2 minutes with no progress. |
