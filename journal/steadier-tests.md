@@ -14,6 +14,7 @@ Their assertions and limits of time are unchanged. There a voter reads each clie
 | `TestFollowsEveryVoterBeingReplaced` | Under the race detector its learner once confirmed nothing for 5 s. That was never traced. On this clock it can fail so only for a bug. | A retired voter is killed by ending its connections first. It never starts again. `TestEveryVoterIsReplacedUnderLoad` keeps real processes. |
 | `TestOnlyAStreamThatAsksGetsJointProofs` | A voter refuses after 3 s with no quorum. | Nothing. |
 | `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | A starved voter forgets what it expects. | Stricter. It used to try until it passed, and now has one try. |
+| `TestAStatementProvesItsBalancesAndOverwritesNothingUnasked`, `TestAStreamWhoseNodeIsDownSaysWhereToCarryOn`, `TestWaitingForStatusPassesOnlyALearnerThatStillReports` | Each demands a message of a command that has 1 to 3 s. Found by reading. | The last two kill a node by ending its connections first. |
 | `TestAnArchiveThatGivesAFalseAnswer`, `TestAnArchiveThatCannotBeWritten` | Their filler expired: see below. | The first paused its voters while it forged the archive. It now forges while the clock stands. |
 
 The replica's lock `fetching` is held across waits, so it has become a `wait.Mutex`. A simulated node can now fetch a snapshot.

@@ -116,23 +116,25 @@ func TestPaddedNumbersAreDecimal(t *testing.T) {
 }
 
 func TestAStatementProvesItsBalancesAndOverwritesNothingUnasked(t *testing.T) {
-	s := startSession(t, testcluster.Options{})
-	s.MustRun("open", "2", "--amount", "7", "--from", "1")
-	last, path := s.field("index", "transfer", "1", "2", "5", "--memo", "x;=1+1"), filepath.Join(s.dir, "statement.json")
-	s.want(0, "balance of 0, that leaves 12", "statement", "2", "--output", path)
-	s.want(1, "--overwrite", "statement", "2", "--output", path, "--since", last)
-	s.want(2, "end its name in .csv", "statement", "2", "--output", path+".xlsx")
-	s.want(2, "write a date as 2025-01-05", "statement", "2", "--since", "20250105")
-	s.want(2, "the next day", "statement", "2", "--since", "2025-01-05", "--until", "2025-01-05")
-	s.want(0, "balance of 0, that leaves 12", "verify", path)
-	s.MustRun("statement", "2", "--output", path, "--since", last, "--overwrite")
-	s.want(0, "balance of 7, that leaves 12", "verify", path)
-	s.want(0, `"x;'=1+1"`, "statement", "2")
-	s.want(0, "has 0 movements", "statement", "2", "--since", s.field("index", "submit", "after its movements"), "--output", filepath.Join(s.dir, "none.csv"))
-	s.want(0, "balance of 7", "balance", "2", "--before", last)
-	s.want(4, "not open", "balance", "2", "--before", "2020-01-01")
-	s.want(1, "has not come yet", "balance", "2", "--before", "2999-01-01")
-	s.want(3, "has not come yet", "balance", "2", "--before", time.Now().Add(time.Hour).Format(time.RFC3339), "--timeout", "3s")
+	testcluster.Simulate(t, func(t *testing.T) {
+		s := startSession(t, testcluster.Options{})
+		s.MustRun("open", "2", "--amount", "7", "--from", "1")
+		last, path := s.field("index", "transfer", "1", "2", "5", "--memo", "x;=1+1"), filepath.Join(s.dir, "statement.json")
+		s.want(0, "balance of 0, that leaves 12", "statement", "2", "--output", path)
+		s.want(1, "--overwrite", "statement", "2", "--output", path, "--since", last)
+		s.want(2, "end its name in .csv", "statement", "2", "--output", path+".xlsx")
+		s.want(2, "write a date as 2025-01-05", "statement", "2", "--since", "20250105")
+		s.want(2, "the next day", "statement", "2", "--since", "2025-01-05", "--until", "2025-01-05")
+		s.want(0, "balance of 0, that leaves 12", "verify", path)
+		s.MustRun("statement", "2", "--output", path, "--since", last, "--overwrite")
+		s.want(0, "balance of 7, that leaves 12", "verify", path)
+		s.want(0, `"x;'=1+1"`, "statement", "2")
+		s.want(0, "has 0 movements", "statement", "2", "--since", s.field("index", "submit", "after its movements"), "--output", filepath.Join(s.dir, "none.csv"))
+		s.want(0, "balance of 7", "balance", "2", "--before", last)
+		s.want(4, "not open", "balance", "2", "--before", "2020-01-01")
+		s.want(1, "has not come yet", "balance", "2", "--before", "2999-01-01")
+		s.want(3, "has not come yet", "balance", "2", "--before", time.Now().Add(time.Hour).Format(time.RFC3339), "--timeout", "3s")
+	})
 }
 
 func TestAReceiptReplacesOnlyItsOwn(t *testing.T) {

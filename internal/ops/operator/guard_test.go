@@ -39,12 +39,13 @@ func TestALearnerAtASeatsAddressIsNoVoterToARestore(t *testing.T) {
 }
 
 func TestWaitingForStatusPassesOnlyALearnerThatStillReports(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
-	branch := c.AddNode("branch", pki.Learner)
-	branch.Start(dialOnly(branch)...)
-	awaitReport(c, branch, mustSave(t, c, "open").Index)
-	c.MustRun("status", "--wait")
-	branch.Kill()
-	c.MustFail(exitUnhealthy, []string{"status", "--wait", "--timeout", "3s"}, "branch")
+	testcluster.Simulate(t, func(t *testing.T) {
+		c := testcluster.Start(t, testcluster.Options{NoNotaries: true})
+		branch := c.AddNode("branch", pki.Learner)
+		branch.Start(dialOnly(branch)...)
+		awaitReport(c, branch, mustSave(t, c, "open").Index)
+		c.MustRun("status", "--wait")
+		branch.Kill()
+		c.MustFail(exitUnhealthy, []string{"status", "--wait", "--timeout", "3s"}, "branch")
+	})
 }
