@@ -74,7 +74,9 @@ func (c waitedOn) Done() <-chan struct{} {
 // An old view has an old membership and an old time, and the answer would state a newer index beside them.
 func TestAReadThatWaitedForTheFirstMatchingHashGetsTheNewestView(t *testing.T) {
 	w := newWorld(t)
-	w.busyLog(w.voters())
+	voters := w.voters()
+	w.openAccounts(2)
+	w.agree(voters...)
 	hashing, hash := context.WithCancel(t.Context())
 	defer hash()
 	n := w.add("learner", func(n *node) {
@@ -91,6 +93,7 @@ func TestAReadThatWaitedForTheFirstMatchingHashGetsTheNewestView(t *testing.T) {
 	size := w.size()
 	w.until("it has the transfer", func() bool { return n.View().Size >= size })
 	hash()
+	w.agree(n)
 	if v := <-read; v != nil && v.Size < size { // On a busy host its patience may end first, and then it refuses.
 		t.Errorf("the read has %d entries, and the node %d", v.Size, size)
 	}
