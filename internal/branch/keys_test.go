@@ -25,6 +25,7 @@ import (
 	"tally/internal/net/framedrpc"
 	"tally/internal/net/transport"
 	"tally/internal/node/config"
+	"tally/internal/ops/cli"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -129,6 +130,12 @@ func TestNoCommandThatPaysCallsABranch(t *testing.T) {
 		if b.MustRun(append(command, alice...)...); calls.Swap(0) > 0 {
 			t.Errorf("%s calls the branch", command[0])
 		}
+	}
+	file := logtest.Must(os.Create(dir + "/redirected.csv"))
+	defer file.Close()
+	statement := append([]string{"statement", "10", "--timeout", testcluster.Patience.String()}, alice...)
+	if code := cli.Main(b.Context(), statement, strings.NewReader(""), file, t.Output()); code != 0 || calls.Swap(0) > 0 {
+		t.Errorf("a statement that is redirected to a file exits %d, or calls the branch", code)
 	}
 	b.MustFail(2, append([]string{"statement", "10", "--camt", "--branch", listener.Addr().String()}, alice...), "never take a branch's word")
 	b.Await(func() error { // On a busy host a voter may answer first.
