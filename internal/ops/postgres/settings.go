@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -25,8 +26,9 @@ var asTheDriverDoes = map[string]string{
 	"client_encoding": "utf8", "gssdelegation": "0", "gssencmode": "disable", "keepalives": "1", "load_balance_hosts": "disable", "requiressl": "0", "sslcompression": "0",
 }
 
-// forTheServer are the parameters that libpq passes on. The driver passes on every one that it does not know.
-var forTheServer = []string{"application_name", "options", "timezone"}
+// unreadParameter matches libpq's own parameters, if the driver has left them over. It passes any other on to the server, which honours or refuses it.
+var unreadParameter = regexp.MustCompile(`^(ssl|gss|oauth_|scram_(client|server)_key|keepalives|require)|` +
+	`^(hostaddr|load_balance_hosts|tcp_user_timeout|client_encoding|fallback_application_name|replication)$`)
 
 // ParseURL reads a database's URL and the PG variables. It refuses a setting that psql honours and the driver does not,
 // since that may decide which server gets the ledger.
@@ -39,7 +41,7 @@ func ParseURL(url string) (*pgx.ConnConfig, error) {
 	for name, value := range config.RuntimeParams {
 		if isHarmless(name, value) {
 			delete(config.RuntimeParams, name)
-		} else if !slices.Contains(forTheServer, name) {
+		} else if unreadParameter.MatchString(name) {
 			unread = append(unread, "the parameter "+name)
 		}
 	}

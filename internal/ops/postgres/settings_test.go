@@ -41,8 +41,8 @@ func TestASettingThatTheExportCannotHonourIsRefusedByName(t *testing.T) {
 	refused(t, url+"?sslmode=verify-full&sslrootcert="+ca, "root.crl")
 
 	t.Setenv("PGGSSENCMODE", "disable")
-	config, err := postgres.ParseURL(url + "?gssencmode=disable&application_name=audit&connect_timeout=5")
-	if err != nil || config.RuntimeParams["application_name"] != "audit" || config.RuntimeParams["gssencmode"] != "" {
+	config, err := postgres.ParseURL(url + "?gssencmode=disable&lock_timeout=50&connect_timeout=5")
+	if err != nil || config.RuntimeParams["lock_timeout"] != "50" || config.RuntimeParams["gssencmode"] != "" {
 		t.Errorf("settings that it honours give %+v, %v", config, err)
 	}
 }
