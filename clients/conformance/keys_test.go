@@ -33,8 +33,11 @@ func TestARunningClientLeavesANodeThatIsRevoked(t *testing.T) {
 		})
 		b.MustRun("credentials", "revoke", "liar", "--dir", b.Dir)
 		b.Await(func() error {
-			if time.Sleep(time.Second); isAsked() || isAsked() { // The second would be on a new connection.
-				return errors.New("the client still asks a revoked learner")
+			time.Sleep(time.Second)
+			for range 2 { // The second would be on a new connection.
+				if isAsked() {
+					return errors.New("the client still asks a revoked learner")
+				}
 			}
 			return nil
 		})
