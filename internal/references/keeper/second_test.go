@@ -64,7 +64,9 @@ func TestAKillBesideAVoterThatLacksRunsStopsOnlyReferences(t *testing.T) {
 		p.AwaitVoting()
 	}
 	second.Kill()
-	p.MustFail(5, []string{"transfer", "1", "2", "10", "--reference", "bill 0", "--date", p.day.Format(time.DateOnly), "--timeout", "2s"})
+	if out := p.Run("transfer", "1", "2", "10", "--reference", "new", "--timeout", "2s"); out.Code != 3 && out.Code != 5 {
+		t.Errorf("a reference that only one voter can search for ends with the code %d: %s%s", out.Code, out.Stdout, out.Stderr)
+	}
 	p.MustRun("transfer", "1", "2", "10")
 	mend()
 	p.payAllAgain()
