@@ -24,8 +24,8 @@ Slips cancel only if one reading is lower than its row and something else is hig
 | 02f908de | 1.8% |
 | A lower and a higher reading in two rows | 2.0%, and a slip can still cancel against a lost row |
 | Any lower reading | 4.6% |
-| A lower reading whose accounts exist | 3.35% |
-| The same, but not for a text such as `INV-1,1200`, whose comma neither groups digits nor marks decimals (built, with the rule for two rows) | 3.0% |
+| A lower reading whose accounts exist (built, with the rule for two rows) | 3.35% |
+| The same, but not for a text such as `INV-1,1200`, whose comma neither groups digits nor marks decimals. It was built first, and [paid wrongly](bugs/comma-between-two-numbers.md) | 3.0% |
 
 The first three figures are from the study that proposed the cure, with a ledger that has every account. The last two have the typist's accounts and their fragments.
 The aim was 2.5%, and it is missed. About half of what the rule adds is `100,101,500,410` in a ledger that has the accounts 101 and 101500, which is the careless row byte for byte.

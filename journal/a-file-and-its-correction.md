@@ -21,6 +21,8 @@ The flag names the batch, so that no script can keep it for good. An index would
 The first build refused every file while a recent batch had forgotten its lines, and the checker's clerk, whose ledger has little room, could never finish.
 Now such a batch stops only a file that shares a reference with it, and has fewer booked references than it has lines.
 
+A batch does not list the lines that were [paid outside it](bugs/paid-outside-its-batch.md), so those are looked for among the equal payments since it began.
+
 What is left: a file in which every reference has changed is not tied to a batch that is complete, over six days old, or has forgotten its lines. It equals next month's file.
 
 Two queries of version 7 make this cheap. Under version 6 the sender asks for each reference by itself, which is slow for a large file, and cannot tell a refused reference from a new one.

@@ -139,13 +139,24 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 	} else if b.Unlisted > 0 && (shares || c.madeFor[b.Name] != 0) && !c.hasAllOf(b) { // A batch that is only recent would stop every file.
 		return repeat(fmt.Sprintf("the batch %s no longer lists what it has paid", b.Name))
 	}
-	lacking, err := c.lackingLines(ctx, b)
+	lacking, exact, err := c.lackingLines(ctx, b)
+	if err != nil || exact {
+		return err
+	}
+	kept := int(b.Booked) - len(lacking)
 	if !byName && b.Repeated == 0 {
 		lacking = slices.DeleteFunc(lacking, func(entry uint64) bool { return entry > newestEqual })
 	}
-	if err != nil {
+	if err := c.compareListed(ctx, b, lacking, byName, byContents); err != nil || !byContents || newestEqual <= b.Began {
 		return err
 	}
+	// A batch that is left open shares with every later file that is tried again.
+	return c.compareUnlisted(ctx, b, kept > 0 || shares && b.Closed != 0, len(c.tried)-kept)
+}
+
+// compareListed reads the entries of a batch's lines that the file lacks.
+func (c *correction) compareListed(ctx context.Context, b ledger.PastBatch, lacking []uint64, byName, byContents bool) error {
+	newestEqual := c.equals[len(c.equals)-1]
 	// The newest equal payments come first, since one of them mostly settles it.
 	likely := slices.DeleteFunc(slices.Clone(lacking), func(entry uint64) bool {
 		_, isEqual := slices.BinarySearch(c.equals, entry)
@@ -170,6 +181,41 @@ func (c *correction) compare(ctx context.Context, b ledger.PastBatch) error {
 		case byName && made && c.madeFor[name] != 0:
 			return repeat(fmt.Sprintf("line %d has a new reference of the name %s, and may be a changed form of what the batch %s has paid in entry %d [%s], which this file lacks",
 				c.madeFor[name], name, b.Name, lacking[i], ledger.Describe(ledger.Referenced{Reference: reference, Command: plain})))
+		}
+		return nil
+	})
+}
+
+// compareUnlisted looks for a batch's lines that were paid outside it, by an approver or after their refusal. It lists none of those.
+// Some new line equals a payment since the batch began. retried counts the file's references that were tried, and are not the batch's booked ones.
+func (c *correction) compareUnlisted(ctx context.Context, b ledger.PastBatch, shares bool, retried int) error {
+	waited, err := c.hasWaited(ctx, b.Name)
+	if err != nil {
+		return err
+	}
+	state, err := c.stateOf(ctx, b.Name)
+	// A line that was never sent looks new too, and may equal any later payment.
+	lacksRefused := shares && !b.Unsent && retried < int(state.Refused)
+	if err != nil || !waited && !lacksRefused {
+		return err
+	}
+	first, _ := slices.BinarySearch(c.equals, b.Began)
+	since := slices.Compact(slices.Clone(c.equals[first:]))
+	return readEach(ctx, c.Cluster, c.Patience, len(since), func(ctx context.Context, i int) error {
+		paid, err := c.commandAt(ctx, since[i])
+		if errors.Is(err, client.ErrPruned) {
+			return repeat(fmt.Sprintf("a line with a new reference equals the payment in entry %d, which is pruned, and may be a line of the batch %s", since[i], b.Name))
+		} else if err != nil {
+			return err
+		}
+		plain, reference := ledger.Unwrap(paid)
+		_, approved := paid.(ledger.Approve)
+		switch row := c.contents[ledger.ContentsOf(plain)]; {
+		case row == 0:
+		case waited && approved: // Even one that the file has may hide an older one.
+			return repeat(fmt.Sprintf("line %d has a new reference, and equals %+q, which was approved in entry %d, and the batch %s had lines that waited for approval", row, reference.Text, since[i], b.Name))
+		case lacksRefused && reference.Text != "" && !c.references[reference.Text]:
+			return repeat(fmt.Sprintf("line %d has a new reference, and its equal was paid in entry %d under %+q, which this file lacks, and which may be a line that the batch %s had refused", row, since[i], reference.Text, b.Name))
 		}
 		return nil
 	})
@@ -205,11 +251,11 @@ func (c *correction) mayHaveName(ctx context.Context, b ledger.PastBatch) (bool,
 	return made && c.madeFor[name] != 0, err
 }
 
-// lackingLines gives the entries of a batch's booked lines that are not in the file. It gives none if the file is exactly the batch's rest.
-func (c *correction) lackingLines(ctx context.Context, b ledger.PastBatch) (entries []uint64, _ error) {
+// lackingLines gives the entries of a batch's booked lines that are not in the file. exact says that the file is the batch's own, or exactly its rest.
+func (c *correction) lackingLines(ctx context.Context, b ledger.PastBatch) (entries []uint64, exact bool, _ error) {
 	listed, err := c.listBooked(ctx, b.Name, b.Unlisted, b.Booked)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if c.has == nil {
 		c.has, c.references = make(map[ledger.Digest]bool, len(c.names)), make(map[string]bool, len(c.names))
@@ -223,8 +269,5 @@ func (c *correction) lackingLines(ctx context.Context, b ledger.PastBatch) (entr
 			whole, entries = append(whole, line.Name), append(entries, line.Entry)
 		}
 	}
-	if ledger.FileDigest(whole) == b.File {
-		return nil, nil
-	}
-	return entries, nil
+	return entries, ledger.FileDigest(whole) == b.File, nil
 }

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"tally/client"
 	testkit "tally/internal/testing/kit"
 	"tally/ledger"
+	"tally/machine"
 )
 
 const week = 7 * 24 * time.Hour
@@ -56,6 +58,43 @@ func TestALineThatItsBatchFoundBookedIsNotPaidByTheCorrection(t *testing.T) {
 		w.want(w.job("may", "1,2,7,3/2027 1,999,5,B"), "0 booked, 1 before, 1 refused")
 		w.want(w.job("may-2", "1,2,7,Mar-27 1,3,5,B"), "--not-correcting may")
 	})
+}
+
+// approve has bob approve a line of a file, which waits.
+func (w *world) approve(j *Job, place int) {
+	w.t.Helper()
+	line := j.File.Line(place).Command().(ledger.Referenced)
+	entry, _, _ := w.WaitOf(w.t.Context(), user, line.Reference.Text, client.Freshness{})
+	step := machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}
+	data := ledger.Approve{Entry: entry, Submitter: user, Command: line}.Encode()
+	if result, err := ledger.ParseResult(w.ledger.Execute(&step, "bob", data)); err != nil || result.Code != ledger.OK {
+		w.t.Fatalf("the approval: %+v, %v", result, err)
+	}
+	w.log = append(w.log, data)
+}
+
+func TestALineThatWasApprovedIsNotSentAgainUnderAChangedReference(t *testing.T) {
+	inBothVersions(t, func(w *world) {
+		const rows = "2,3,1500,3/2027 2,999,5,B"
+		w.must(referenced("FUNDS", pay(1, 2, 9000)), ledger.Approver{Account: 2, Name: "bob", Threshold: 10, Timeout: time.Hour})
+		may := w.job("may", rows)
+		w.want(may, "0 booked", "waiting")
+		w.approve(may, 0)
+		w.must(ledger.CloseBatch{Batch: "may"})
+		w.want(w.job("may-2", "2,3,1500,Mar-27 2,4,5,B"), "line 2 has a new reference", "waited for approval", "--not-correcting may")
+		w.want(w.job("may-2", "2,3,1500,3/2027 2,4,5,B 2,5,1,C"), "ok, 2 booked, 1 before")
+		w.pass(week)
+		w.want(w.job("june", "2,3,1500,4/2027"), "waiting")
+	})
+}
+
+func TestALineThatWasPaidOutsideItsBatchIsNotPaidByTheCorrection(t *testing.T) {
+	w := keepingRefusals(start(t))
+	w.want(w.job("may", "3,2,7,3/2027 1,999,5,B"), "2 refused")
+	w.must(ledger.CloseBatch{Batch: "may"}, pay(1, 3, 100))
+	w.want(w.job("urgent", "3,2,7,3/2027"), "ok, 1 booked")
+	w.want(w.job("may-2", "3,2,7,Mar-27 1,5,5,B"), `under "3/2027", which this file lacks`, "--not-correcting may")
+	w.want(w.job("may-2", "3,2,7,3/2027 1,5,5,B 3,2,7,FURTHER"), "ok, 2 booked, 1 before")
 }
 
 func TestABatchThatHasForgottenItsLinesStopsOnlyAFileThatMayLackThem(t *testing.T) {

@@ -106,7 +106,7 @@ func (j *Job) newestEquals(ctx context.Context, count int, command func(int) led
 	})
 }
 
-// pastBatches lists the owner's batches that have booked a line, newest first.
+// pastBatches lists the owner's batches that have booked a line or left one unpaid, newest first.
 func (j *Job) pastBatches(ctx context.Context) (batches []ledger.PastBatch, _ error) {
 	for before, more := uint64(math.MaxUint64), true; more; {
 		answer, err := j.query(ctx, ledger.PastBatchesQuery(before), j.fresh)
@@ -124,7 +124,25 @@ func (j *Job) pastBatches(ctx context.Context) (batches []ledger.PastBatch, _ er
 			before = page[len(page)-1].Began
 		}
 	}
-	return slices.DeleteFunc(batches, func(b ledger.PastBatch) bool { return b.Booked == 0 }), nil
+	return slices.DeleteFunc(batches, func(b ledger.PastBatch) bool { return b.Booked == 0 && !isUnfinished(b) }), nil
+}
+
+// stateOf reads the state of another batch.
+func (j *Job) stateOf(ctx context.Context, batch string) (none ledger.BatchState, _ error) {
+	answer, err := j.query(ctx, ledger.BatchQuery(batch, j.digest), j.fresh)
+	if err != nil {
+		return none, err
+	}
+	return ledger.ParseAnswer[ledger.BatchState](answer.Data)
+}
+
+// hasWaited says that a line of a batch has waited for an approver.
+func (j *Job) hasWaited(ctx context.Context, batch string) (bool, error) {
+	answer, err := j.query(ctx, ledger.WaitedQuery(batch), j.fresh)
+	if err != nil {
+		return false, fmt.Errorf("ask whether a line of the batch %s has waited: %w", batch, err)
+	}
+	return ledger.ParseAnswer[bool](answer.Data)
 }
 
 // batchesUnderVersion6 gives the newest batches, which are all that it lists.
@@ -139,11 +157,7 @@ func (j *Job) batchesUnderVersion6(ctx context.Context) ([]ledger.PastBatch, err
 	}
 	slices.Reverse(newest)
 	return askInParts(ctx, j, len(newest), 1, func(ctx context.Context, i, _ int) ([]ledger.PastBatch, error) {
-		answer, err := j.Cluster.Query(ctx, ledger.BatchQuery(newest[i].Name, j.digest), j.fresh)
-		if err != nil {
-			return nil, err
-		}
-		s, err := ledger.ParseAnswer[ledger.BatchState](answer.Data)
+		s, err := j.stateOf(ctx, newest[i].Name)
 		if err != nil {
 			return nil, err
 		}
@@ -152,7 +166,7 @@ func (j *Job) batchesUnderVersion6(ctx context.Context) ([]ledger.PastBatch, err
 		if !s.Open && i > 0 { // It does not say when.
 			b.Closed = newest[i-1].Began
 		}
-		if b.Unsent && b.Booked > 0 {
+		if b.Unsent {
 			if begun, err := j.Cluster.Entry(ctx, b.Began, j.fresh); err == nil { // If not, it counts as recent.
 				b.PaidBy = begun.Entry.ID.Time()
 			}
