@@ -152,9 +152,21 @@ func (h *held) agrees(decided verify.Tail) bool {
 // outlivedBy reports that a tail within the stretch has forgotten the id of a later entry, or is past the end of a later batch's search.
 // That entry or batch then was never saved there, and its senders may have been told so.
 func (h *held) outlivedBy(t verify.Tail) bool {
-	return slices.ContainsFunc(h.entries[t.Size-h.First:], func(e verify.Entry) bool {
+	earlier, later := h.entries[:t.Size-h.First], h.entries[t.Size-h.First:]
+	return slices.ContainsFunc(later, func(e verify.Entry) bool {
 		var s references.Search
-		return e.Kind.FromClient() && e.ID.Time() <= t.Forgotten || e.Kind == verify.KindSearch && s.Parse(e.Command) == nil && s.Until <= t.Time
+		if e.Kind == verify.KindSearch && s.Parse(e.Command) == nil {
+			return s.Until <= t.Time && (!s.IfClaimed || claimedSince(earlier, s.Until-references.GraceMS))
+		}
+		return e.Kind.FromClient() && e.ID.Time() <= t.Forgotten
+	})
+}
+
+// claimedSince reports a claim of a run whose slot cannot be before a log time.
+func claimedSince(entries []verify.Entry, logTime int64) bool {
+	return slices.ContainsFunc(entries, func(e verify.Entry) bool {
+		claim, err := references.ParseClaim(e.Command)
+		return e.Kind == verify.KindRun && err == nil && claim.Time >= logTime
 	})
 }
 

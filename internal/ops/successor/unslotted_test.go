@@ -33,6 +33,30 @@ func TestABatchThatACertifiedSlotHasOutlivedIsNotInherited(t *testing.T) {
 	}
 }
 
+func TestABatchWhoseSearchLastsUntilAClaimIsInheritedWithoutOne(t *testing.T) {
+	t.Parallel()
+	const until = 9000
+	search := verify.Entry{Kind: verify.KindSearch, Submitter: "a", Command: (&references.Search{Until: until, IfClaimed: true}).Append(nil)}
+	claim := func(at int64) verify.Entry {
+		return verify.Entry{Kind: verify.KindRun, Submitter: "b", Command: references.Claim{Number: 1, Time: at}.Append(nil)}
+	}
+	for name, c := range map[string]struct {
+		first verify.Entry
+		want  bool
+	}{
+		"no claim":         {logtest.Entry(1), true},
+		"an earlier claim": {claim(until - references.GraceMS - 1), true},
+		"a later claim":    {claim(until - references.GraceMS), false},
+	} {
+		h, u := unslottedOf([]verify.Entry{c.first}, []verify.Entry{search, logtest.Entry(2)})
+		h = h.withUnslotted(u)
+		first := h.treeAt(1)
+		if got := h.agrees(verify.Tail{Slot: 5, Time: until, Size: 1, Root: first.Root()}); got != c.want {
+			t.Errorf("after a slot with %s, the second batch may have been saved: %v", name, got)
+		}
+	}
+}
+
 func TestNoClaimOfARunIsInheritedWithoutItsVote(t *testing.T) {
 	t.Parallel()
 	claim := verify.Entry{Kind: verify.KindRun, Submitter: "a", Command: references.Claim{Number: 1, Root: verify.Hash{1}}.Append(nil)}
