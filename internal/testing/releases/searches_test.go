@@ -18,14 +18,12 @@ import (
 	"tally/ledger"
 )
 
-// A voter of the sixth release asks no second for its searches, and does not say how far it can search.
-func TestSearchesInAClusterThatIsMixedWithTheSixthRelease(t *testing.T) {
-	t.Parallel()
-	r := startReleased(t, testprogram.Release6, testcluster.Options{})
-	old, upgraded, lacking := r.Voters[0], r.Voters[1], r.Voters[2]
+// startWithOldReferences gives a cluster of the sixth release whose first notes have left memory, and a way to send them again.
+func startWithOldReferences(t *testing.T) (r *released, send func(count int, want ledger.Code, to *testcluster.Node)) {
+	r = startReleased(t, testprogram.Release6, testcluster.Options{})
 	r.run("bounds", "recent_references=128")
 	day := time.Now()
-	send := func(count int, want ledger.Code, to *testcluster.Node) {
+	send = func(count int, want ledger.Code, to *testcluster.Node) {
 		t.Helper()
 		c := r.ClientOnlyOf("admin", to, false)
 		for n := range count {
@@ -36,7 +34,7 @@ func TestSearchesInAClusterThatIsMixedWithTheSixthRelease(t *testing.T) {
 			}
 		}
 	}
-	send(300, ledger.OK, old)
+	send(300, ledger.OK, r.Voters[0])
 	for _, n := range r.Voters {
 		r.Await(func() error {
 			if files, _ := filepath.Glob(filepath.Join(n.DataDir, runs.Dir, "*.run")); len(files) < 3 {
@@ -46,7 +44,14 @@ func TestSearchesInAClusterThatIsMixedWithTheSixthRelease(t *testing.T) {
 		})
 	}
 	time.Sleep(references.GraceMS*time.Millisecond + time.Second)
+	return r, send
+}
 
+// A voter of the sixth release asks no second for its searches, and does not say how far it can search.
+func TestSearchesInAClusterThatIsMixedWithTheSixthRelease(t *testing.T) {
+	t.Parallel()
+	r, send := startWithOldReferences(t)
+	old, upgraded, lacking := r.Voters[0], r.Voters[1], r.Voters[2]
 	r.stop(syscall.SIGTERM, upgraded)
 	upgraded.Start()
 	r.AwaitVoting()
