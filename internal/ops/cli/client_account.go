@@ -43,7 +43,7 @@ func (f *pointFlag) Set(text string) error {
 // asBareDate reads a year, a month or a day of our time that is written with no hyphens.
 func asBareDate(digits string) (_ time.Time, isDate bool) {
 	day, err := time.Parse("20060102"[:min(len(digits), 8)], digits)
-	return day, err == nil && day.Year() >= 2020 && day.Year() < 2060
+	return day, err == nil && len(digits)%2 == 0 && day.Year() >= 2020 && day.Year() < 2060
 }
 
 func (a *app) balanceCommand() *cobra.Command {

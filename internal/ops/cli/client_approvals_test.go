@@ -96,6 +96,7 @@ func TestEveryCommandSaysHowAPaymentStandsNow(t *testing.T) {
 			t.Errorf("another amount, while the first only waits: %+v", out)
 		}
 		carol("approve", entry)
+		s.want(10, "does not show whether it has been approved", "verify", receipt)
 		for range 2 {
 			s.MustRun(send...)
 			s.MustRun("verify", receipt)

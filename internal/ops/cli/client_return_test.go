@@ -47,6 +47,9 @@ func TestANumberThatReadsAsADateIsNotTakenForAnIndex(t *testing.T) {
 			s.MustFail(2, append(read, date), "2027-01-01", "index:"+date)
 		}
 	}
+	for _, index := range []string{"20270", "2027010"} {
+		s.want(2, "past the log's end", "balance", "1", "--before", index)
+	}
 	s.MustRun("open", "2")
 	s.want(0, "balance of 0", "balance", "2", "--before", "index:"+s.field("index", "transfer", "1", "2", "5"))
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -24,10 +25,21 @@ func (a *app) writeCamt(ctx context.Context, r *client.Reader, query client.Stat
 		return summary, err
 	}
 	defer statement.Close()
-	if query.Until == nil && fresh.Barrier && !at.LogTime.IsZero() && query.Since.Time.Before(at.LogTime) {
+	endsNow, added := query.Until == nil && fresh.Barrier && !at.LogTime.IsZero() && query.Since.Time.Before(at.LogTime), false
+	if endsNow {
 		query.Until = &client.Point{Time: at.LogTime.Add(time.Millisecond)} // Only an end that is a time is proved to be one.
 	}
-	summary, err = a.readStatement(ctx, r, query, fresh, func(m client.Movement) error { return statement.Add(m, summarizeMovement(m), statementMemo(m)) })
+	add := func(m client.Movement) error {
+		added = true
+		return statement.Add(m, summarizeMovement(m), statementMemo(m))
+	}
+	summary, err = a.readStatement(ctx, r, query, fresh, add)
+	if endsNow && !added && errors.Is(err, client.ErrUnavailable) { // After wrong clocks, no entry may be dated that late for hours.
+		query.Until = nil
+		if summary, err = a.readStatement(ctx, r, query, fresh, add); err == nil {
+			fmt.Fprintln(a.stderr, "The statement claims no period, since no node could prove the time of its end.")
+		}
+	}
 	if err != nil {
 		return summary, err
 	}

@@ -123,6 +123,9 @@ func (a *app) printReceipts(genesis verify.Genesis, records []client.Record) err
 		case !v.ResultProved:
 			unproved = withExit(exitUnproved, fmt.Errorf("entry %d is saved; its result is not proved, so the ledger may have refused it. "+
 				"Add the proof with: tally prove result %d --receipt FILE", v.Index, v.Index))
+		case v.code == ledger.Waiting:
+			refused = withExit(exitWaiting, fmt.Errorf("entry %d moved nothing, since its command had to wait for its approver. "+
+				"This file does not show whether it has been approved since. Its sender can ask: tally lookup %v", v.Index, records[i].Entry.ID))
 		case v.refused():
 			refused = v.refusal()
 		}
