@@ -14,7 +14,7 @@ Their assertions and limits of time are unchanged. There a voter reads each clie
 | `TestFollowsEveryVoterBeingReplaced` | Under the race detector its learner once confirmed nothing for 5 s. That was never traced. On this clock it can fail so only for a bug. | A retired voter is killed by ending its connections first. It never starts again. `TestEveryVoterIsReplacedUnderLoad` keeps real processes. |
 | `TestOnlyAStreamThatAsksGetsJointProofs` | A voter refuses after 3 s with no quorum. | Nothing. |
 | `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | A starved voter forgets what it expects. | Stricter. It used to try until it passed, and now has one try. |
-| `TestAStatementProvesItsBalancesAndOverwritesNothingUnasked`, `TestAStreamWhoseNodeIsDownSaysWhereToCarryOn`, `TestWaitingForStatusPassesOnlyALearnerThatStillReports` | Each demands a message of a command that has 1 to 3 s. Found by reading. | The last two kill a node by ending its connections first. |
+| `TestAStatementProvesItsBalancesAndOverwritesNothingUnasked`, `TestAStreamWhoseNodeIsDownSaysWhereToCarryOn`, `TestWaitingForStatusPassesOnlyALearnerThatStillReports` | Each demands a message of a command that has 1 to 3 s. They were found by reading, and CI then failed the old form of the first. | The last two kill a node by ending its connections first. |
 | `TestAnArchiveThatGivesAFalseAnswer`, `TestAnArchiveThatCannotBeWritten` | Their filler expired: see below. | The first paused its voters while it forged the archive. It now forges while the clock stands. |
 
 The replica's lock `fetching` is held across waits, so it has become a `wait.Mutex`. A simulated node can now fetch a snapshot.
@@ -39,6 +39,7 @@ The short horizon stays where ids must be forgotten, as in the tests of successo
 | test | cause | change |
 |---|---|---|
 | `TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree` | The voter could export a state that the two others had signed before they were cut off, and the learner then rightly archived. With that voter held back, 1 of 3 runs failed with the message of this test. | It waits until the voter exports a state from after the cut. Held back as before, 40 of 40 runs passed. The assertion is unchanged. |
+| `TestAFalseSearchBooksNothingBesideAVoterThatLacksTheRuns` | It failed in 1 of 3 runs on a busy host. Its faulty voter could still believe that a peer had its runs, and so asked for no second. That batch [stopped the log](bugs/unchecked-searches.md), which the test's last command needs. | The peer loses its runs before the faulty voter starts, and 16 of 16 runs passed. The other order has a test of its own, `TestAFalseSearchWithNoSecondBooksNothingAtAVoterThatHasLostItsRuns`, which fails if an undecided search passes. The stop is the expected failure `search-under-way`. |
 
 ## More room, which is no cure
 
