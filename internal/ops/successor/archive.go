@@ -27,6 +27,9 @@ type ArchiveSighting struct {
 
 var errNoArchive = errors.New("it knows of no archive; fence it again with --archive")
 
+// clearGivenUp is left to the operator, since no node replaces an archived object. Until then the successor archives nothing.
+const clearGivenUp = "if you give them up, move away the seals and packs that reach past the successor's log before tally resume"
+
 // sealPatience is how long the archive has to give its newest seal.
 const sealPatience = time.Minute
 
@@ -115,12 +118,12 @@ func openSealed(ctx context.Context, place string, genesis verify.Genesis, dial 
 	}
 	s.Sealed, err = s.archive.NewestPast(ctx, func(size uint64, _ archive.Sealed, loss error) bool {
 		if loss != nil && s.unproved.cause == nil {
-			s.unproved = debt{size, fmt.Errorf("the archive had %d entries, and their seal proves nothing; put back a sound copy, or else move it away once the successor is founded: %w", size, loss)}
+			s.unproved = debt{size, fmt.Errorf("the archive had %d entries, and their seal proves nothing; put back a sound copy; %s: %w", size, clearGivenUp, loss)}
 		}
 		return loss != nil
 	})
 	if sealedTo := max(s.Anchor.Size(), s.unproved.size); packed > sealedTo {
-		unsealed := fmt.Errorf("the archive has packs up to index %d, and no seal past index %d proves them; put the seals back, or fence a node that has those entries", packed, sealedTo)
+		unsealed := fmt.Errorf("the archive has packs up to index %d, and no seal past index %d proves them; put the seals back, or fence a node that has those entries; %s", packed, sealedTo, clearGivenUp)
 		s.unproved = debt{packed, errors.Join(s.unproved.cause, unsealed)}
 	}
 	if err == nil {

@@ -73,7 +73,7 @@ func TestFoundReadsTheArchiveAsItIsNowAndNamesPacksThatLackTheirSeals(t *testing
 		t.Errorf("it inherits %d entries of the archive's %d", f.Certified, archive.PackSize)
 	}
 	testkit.Must(t, os.RemoveAll(logtest.Must(filepath.Glob(place + "/*/seals"))[0]))
-	d.MustFail(4, append(found, "--archive", place), "put the seals back", fmt.Sprintf("to %d:", archive.PackSize-1))
+	d.MustFail(4, append(found, "--archive", place), "put the seals back", "move away the seals and packs", fmt.Sprintf("to %d:", archive.PackSize-1))
 	testkit.Must(t, os.Rename(place, filepath.Join(t.TempDir(), "elsewhere")))
 	if f := d.mustFound(found); !slices.Equal(f.UnreadArchives, []string{place}) {
 		t.Errorf("it goes by the learner's look at the archive, and says so of %q", f.UnreadArchives)
