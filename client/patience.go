@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -30,10 +31,14 @@ func (r *Reader) WithPatience(ctx context.Context, patience time.Duration) (cont
 func patiently[T any](ctx context.Context, r *Reader, patience time.Duration, read func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := r.WithPatience(ctx, cmp.Or(patience, tailPatience))
 	defer cancel()
-	for {
+	for earlier := error(nil); ; {
 		value, err := read(ctx)
+		if earlier != nil && ctx.Err() != nil && passing(err) { // A try that was cut short does not say why the nodes refuse.
+			return value, errors.Join(earlier, err)
+		}
 		if !passing(err) || !wait.Sleep(ctx, 200*time.Millisecond) {
 			return value, err
 		}
+		earlier = err
 	}
 }
