@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -23,7 +24,7 @@ type Volume struct {
 	Folder   string
 	// Unseen says that the folder is not the archive on this host, and need not be. Only the data folder is then known to be without it.
 	Unseen bool
-	// Unmoved says that the node is on record to have had its archive in no other place.
+	// Unmoved says that neither the node nor its archive tells of another place.
 	Unmoved bool
 	mark.Nearness
 	// RunsEnd is above the number of each run of old references that it holds or needs.
@@ -38,6 +39,9 @@ func (h Holder) Volume(ctx context.Context) (Volume, error) {
 	v, err := h.findArchive(ctx)
 	if err == nil && h.Places != nil {
 		err = h.findFormer(ctx, &v)
+	}
+	if err == nil && v.Unmoved && !v.Unseen {
+		v.Unmoved = !h.mayHaveMoved(ctx)
 	}
 	if err == nil {
 		v.RunsEnd, err = h.runsEnd()
@@ -93,6 +97,22 @@ func (h Holder) findFormer(ctx context.Context, v *Volume) error {
 		}
 	}
 	return nil
+}
+
+// serverPatience leaves time for the rest of an answer while the archive's server gives none.
+const serverPatience = 3 * time.Second
+
+// mayHaveMoved asks a pruned node's archive, since the node's own notes miss a move from before a wipe, or under an earlier release.
+func (h Holder) mayHaveMoved(ctx context.Context) bool {
+	if h.Archive == nil || h.Log.First() == 0 {
+		return false
+	} else if h.Archive.Folder() == "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, serverPatience)
+		defer cancel()
+	}
+	moved, err := h.Archive.MovedInto(ctx)
+	return moved || err != nil && h.NeedsArchive
 }
 
 func (h Holder) locate(ctx context.Context, folder string) (mark.Nearness, error) {

@@ -132,7 +132,15 @@ func (m *Move) changes() []*Archive {
 
 func (a *Archive) movedName() string { return a.origin.String() + "/moved" }
 
-func (a *Archive) arrivalName(token string) string { return a.origin.String() + "/arrivals/" + token }
+func (a *Archive) arrivalName(token string) string {
+	return path.Join(a.origin.String(), "arrivals", token)
+}
+
+// MovedInto reports whether a move into this place has ever begun.
+func (a *Archive) MovedInto(ctx context.Context) (bool, error) {
+	tokens, err := a.objects.List(ctx, a.arrivalName(""))
+	return len(tokens) > 0, err
+}
 
 // begin leaves a mark in the new place, and returns its name. It reports whether an earlier run has begun to empty the old place.
 func (m *Move) begin(ctx context.Context) (token string, begun bool, err error) {

@@ -56,6 +56,13 @@ func TestNoDiskIsReleasedUntilAMoveOfTheArchiveIsFinished(t *testing.T) {
 	exported := filepath.Join(t.TempDir(), "exported") // The nodes have known it by another path.
 	testkit.Must(t, os.Rename(c.archive, exported))
 	c.awaitRefusal(t, 6, "Finish any tally archive move", "release", "a", "--timeout", "10s")
+	a := c.Voters[0]
+	a.Stop()
+	testkit.Must(t, os.Remove(filepath.Join(a.DataDir, "archive-former"))) // As after a wipe, or a move under an earlier release.
+	c.awaitRefusal(t, 6, "Finish any tally archive move", "release", "--config", a.Dir, "--timeout", "10s")
+	a.Start("--archive", next)
+	c.AwaitVoting()
+	c.awaitRefusal(t, 6, "Finish any tally archive move", "release", "a", "--timeout", "10s")
 	c.MustRun("archive", "move", exported, next)
 	c.MustRun("release", "a", "--timeout", "60s")
 }
