@@ -138,6 +138,19 @@ func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
 	}
 }
 
+func TestADeadVotersDiskIsKeptWhileTheOtherVotersLieInMemory(t *testing.T) {
+	memory := testcluster.MemoryDir(t)
+	t.Setenv("TMPDIR", memory)
+	t.Setenv("GOTMPDIR", memory)
+	c := testcluster.Start(t, testcluster.Options{})
+	c.Voters[0].Kill()
+	newcomer := c.AddNode("d", pki.Voter)
+	newcomer.Start()
+	if out := c.MustRun("replace", "a", "--with", newcomer.Address, "--timeout", "60s"); !strings.Contains(out, "keep its disk until tally release") {
+		t.Fatalf("replace says %s", out)
+	}
+}
+
 func TestARunningOutgoingVoterSaysThatItsDiskMayGo(t *testing.T) {
 	c := startOld(t, 0)
 	a := c.Voters[0]
