@@ -8,4 +8,4 @@
 - **Tests.** `TestADiskIsKeptWhileAnEarlierPlaceOfTheArchiveOnItHasObjects` and `TestNoDiskIsReleasedUntilAMoveOfTheArchiveIsFinished`.
 - **Cost.** One listing for every 16 million pruned entries. A pruned node of an earlier release is released only once it is stopped.
 - **A wrong guess.** The first fix listed the archive for every release. `TestALearnersDiskIsKeptForALostRangeThatNoVoterHolds` showed that this kept disks which had nothing to do with a loss.
-- **Left.** A node knows only of the moves that it has made under this release. For an earlier one that was never finished, only `archive_incomplete` warns.
+- **Left.** A node's notes miss a move from before a wipe, or under an earlier release. [The archive's own mark](release-after-a-move-without-a-note.md) now tells of those.

@@ -43,8 +43,8 @@ func TestADiskIsKeptWhileAnEarlierPlaceOfTheArchiveOnItHasObjects(t *testing.T) 
 	}
 }
 
-func TestNoDiskIsReleasedUntilAMoveOfTheArchiveIsFinished(t *testing.T) {
-	c, next := startOld(t, 0), t.TempDir()
+// beginMove gives the voters a new place that lacks some of what they have pruned.
+func (c *old) beginMove(next string) {
 	c.Prune(archive.PackSize, c.Voters...)
 	c.MustRun("archive", "move", c.archive, next, "--keep")
 	c.Prune(c.Voters[0].Status().GetVerifiedIndex()+2*archive.PackSize, c.Voters...) // These packs are only in the old place.
@@ -53,6 +53,11 @@ func TestNoDiskIsReleasedUntilAMoveOfTheArchiveIsFinished(t *testing.T) {
 		n.Start("--archive", next)
 		c.AwaitVoting()
 	}
+}
+
+func TestNoDiskIsReleasedUntilAMoveOfTheArchiveIsFinished(t *testing.T) {
+	c, next := startOld(t, 0), t.TempDir()
+	c.beginMove(next)
 	exported := filepath.Join(t.TempDir(), "exported") // The nodes have known it by another path.
 	testkit.Must(t, os.Rename(c.archive, exported))
 	c.awaitRefusal(t, 6, "Finish any tally archive move", "release", "a", "--timeout", "10s")
