@@ -8,7 +8,7 @@ It ran unchanged programs as separate processes, on four cores of a busy machine
 | find | outcome |
 |---|---|
 | [`release` passed in a half-done move](bugs/release-after-a-move-without-a-note.md), after a wipe or an upgrade | Fixed. After a copy by hand it remains, as the known issue `unnoted-move`. |
-| [`replace` let a dead voter's disk go for copies in memory](bugs/replace-counted-voters-in-memory.md) | Fixed. |
+| [`replace` let a dead voter's disk go for copies in memory](bugs/replace-counted-voters-in-memory.md) | Fixed while any seated voter has a disk. Otherwise it remains, as the known issue `last-disk`. |
 
 The same model wrote both fixes, and nobody else has tested them.
 

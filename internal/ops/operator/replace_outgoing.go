@@ -59,14 +59,16 @@ func (v swapView) outgoing() (name, address string) {
 	return name, address
 }
 
-// holdAll reports whether the voters' logs are enough to let go of a disk that may hold any entry. Nothing says that it lay in memory, so theirs may not.
+// holdAll reports whether the voters' logs are enough to let go of a disk that may hold any entry.
 func (o *Operator) holdAll(ctx context.Context, r Replacement, v swapView) bool {
 	whole := slices.DeleteFunc(slices.Clone(v.cluster.Voters), func(n Node) bool { return n.Status.GetStorage().GetFirstIndex() > 0 })
 	if len(whole) < retention.EnoughVoters { // Then none need read its log.
 		return false
 	}
+	// The outgoing voter is taken to have had a disk, unless the whole cluster runs in memory.
+	lasting := slices.ContainsFunc(v.cluster.Voters, func(n Node) bool { return !n.Status.GetVoter().GetHoldings().GetInMemory() })
 	e := retention.Evidence{Purpose: retention.Requested, Unique: len(o.genesis.Lost()) > 0}
-	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", retention.Wanted{Open: true, Lasting: true}, r.Patience); first == 0 && o.holdAllRuns(ctx, Release{Patience: r.Patience}, seatsWithout(v.cluster.seats(), "")) { // A failure only keeps the disk.
+	if first, _ := o.AwaitHolders(ctx, v.cluster.seats(), "", retention.Wanted{Open: true, Lasting: lasting}, r.Patience); first == 0 && o.holdAllRuns(ctx, Release{Patience: r.Patience}, seatsWithout(v.cluster.seats(), "")) { // A failure only keeps the disk.
 		e.Voters = retention.EnoughVoters
 	}
 	return retention.Decide(e) == retention.Delete

@@ -16,6 +16,7 @@ import (
 	"tally/internal/storage/archive"
 	"tally/internal/storage/archive/bucket"
 	"tally/internal/storage/archive/s3test"
+	"tally/internal/storage/disk/disktest"
 	testkit "tally/internal/testing/kit"
 	"tally/internal/testing/kit/logtest"
 	"tally/internal/testing/kit/testcluster"
@@ -138,15 +139,22 @@ func TestAnOutgoingVotersDiskIsKeptAfterAGiveUp(t *testing.T) {
 	}
 }
 
-func TestADeadVotersDiskIsKeptWhileTheOtherVotersLieInMemory(t *testing.T) {
+// startInMemory gives a cluster that lies in memory, and a spare voter on a disk.
+func startInMemory(t *testing.T) (*testcluster.Cluster, *testcluster.Node) {
 	memory := testcluster.MemoryDir(t)
 	t.Setenv("TMPDIR", memory)
 	t.Setenv("GOTMPDIR", memory)
+	volume, _ := disktest.Volatile(t)
 	c := testcluster.Start(t, testcluster.Options{})
+	spare := c.AddNode("d", pki.Voter)
+	spare.Start("--data", filepath.Join(volume, "data"))
+	return c, spare
+}
+
+func TestADeadVotersDiskIsKeptWhileTheOtherVotersLieInMemory(t *testing.T) {
+	c, spare := startInMemory(t)
 	c.Voters[0].Kill()
-	newcomer := c.AddNode("d", pki.Voter)
-	newcomer.Start()
-	if out := c.MustRun("replace", "a", "--with", newcomer.Address, "--timeout", "60s"); !strings.Contains(out, "keep its disk until tally release") {
+	if out := c.MustRun("replace", "a", "--with", spare.Address, "--timeout", "60s"); !strings.Contains(out, "keep its disk until tally release") {
 		t.Fatalf("replace says %s", out)
 	}
 }
