@@ -79,6 +79,9 @@ func (o *Operator) PlanUpgrade(ctx context.Context) (Upgrade, error) {
 		u.examine(voter.Name, voter.Address, voter.Status, true)
 	}
 	for _, notary := range u.cluster.Notaries {
+		if notary.Status == nil { // A survey gives up early on one of which its voter complains, as of an old build that refuses a call.
+			notary.Status, _ = o.Status(ctx, notary.Address) // One that is down is listed as that.
+		}
 		if reason := notary.cannotServe(u.Newest.Rules); reason != "" && u.Newest.Rules >= verify.FifthRules {
 			u.Laggards = append(u.Laggards, Laggard{Name: notary.Name, Address: notary.Address, Reason: reason, needed: notary.Status != nil})
 		}
