@@ -19,6 +19,7 @@ Three voters and their notaries ran as separate, unchanged programs, with runs o
 ## Finds
 
 - Reading showed that [a successor still judged a search by its time alone](bugs/lasting-search-dropped.md). That is fixed.
+- [References were refused beside a voter that had moved](bugs/second-had-moved.md), which 02f908de booked. That is fixed.
 - The author's [three open cases](bugs/unchecked-searches.md) all showed. Each now has an expected failure and a row in the known issues. One had been listed among the promises as a limit.
 
 ## The changed tests
@@ -33,7 +34,7 @@ Three voters and their notaries ran as separate, unchanged programs, with runs o
 
 ## Leads
 
-- Searches dial a seat's listed address, and not the one at which the voting link has found it. Between a move and `tally move`, a voter that cannot reach a second there should refuse referenced commands that it used to book.
+- A voter that fetches runs dials the seats' listed addresses, and its feed's sources. A fetch from a moved voter was not tried.
 - Commits that all take over 5 s were not tried, only stalls.
 - A false search was not made with unchanged programs, since that takes a fault in memory.
 - Give the simulator stretches of over 5 s with no claim, and a model of claims of its own.

@@ -33,6 +33,12 @@ func (n *node) openRuns() (*keeper.Keeper, error) {
 		Dial: func(ctx context.Context, address string) (*transport.Conn, error) {
 			return n.transport.Dial(ctx, address, transport.Runs)
 		},
+		Locate: func(identity string) string {
+			if !n.opened.Load() || n.voter == nil {
+				return ""
+			}
+			return n.voter.Locate(identity)
+		},
 		Sources: n.sources, Archive: n.keeper.Archive, Alarms: n.alarms, Logger: n.Logger,
 	})
 }

@@ -148,6 +148,9 @@ func (k *Keeper) askVoter(ctx context.Context, seat verify.Seat, ask byte, rest 
 	if conn := k.idle.take(seat.Identity); conn != nil && try(conn) {
 		return answer, true
 	}
+	if k.cfg.Locate != nil {
+		seat.Address = cmp.Or(k.cfg.Locate(seat.Identity), seat.Address)
+	}
 	conn, err := k.cfg.Dial(ctx, seat.Address)
 	reached = err == nil && try(conn)
 	return answer, reached

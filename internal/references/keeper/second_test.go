@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -99,6 +100,27 @@ func TestNoCommandOvertakesOneThatWaitsForASecondsSearch(t *testing.T) {
 	for i := 1; i < len(indexes); i++ {
 		if indexes[i] < indexes[i-1] {
 			t.Fatalf("command %d is at index %d, and the one before it at %d", i, indexes[i], indexes[i-1])
+		}
+	}
+}
+
+// The move cannot be logged while a voter is down.
+func TestASecondIsAskedWhereItHasMoved(t *testing.T) {
+	t.Parallel()
+	p := startPayer(t, testcluster.Options{})
+	maker, moved, lost := p.Voters[0], p.Voters[1], p.Voters[2]
+	p.pay(300, p.Voters...)
+	moved.Stop()
+	host, _, _ := net.SplitHostPort(moved.Address)
+	moved.Address = net.JoinHostPort(host, "17499")
+	moved.Start("--address", moved.Address)
+	p.AwaitVoting()
+	lost.Kill()
+	sender := p.ClientOnlyOf("admin", maker, false)
+	for n, want := range map[int]ledger.Code{0: ledger.Duplicate, 300: ledger.OK} {
+		receipt, err := sender.Submit(p.Context(), client.LedgerCommand(p.bill(n), ""))
+		if result, _ := ledger.ParseResult(receipt.Result); err != nil || result.Code != want {
+			t.Fatalf("bill %d is %v: %v", n, result.Code, err)
 		}
 	}
 }
