@@ -14,7 +14,7 @@ var withDrills = flag.Bool("drills", false, "run the drills, each of which takes
 
 func TestDrillsStillShowTheirBugs(t *testing.T) {
 	if !*withDrills {
-		t.Skip("they need -drills")
+		t.Skipf("%sof each of %d drills was not tried; .ci/run drills tries them", unconfirmed, len(drills()))
 	}
 	programs := t.TempDir()
 	if said, code := run(t, programs, ".", "go", "build", "-o", programs, "./cmd/tally"); code != 0 {
