@@ -14,7 +14,7 @@ func TestAViewAgesThoughTheWallClockIsSetBack(t *testing.T) {
 		t.Fatal("the layout of time.Time has changed")
 	}
 	v := &View{Time: received.UnixMilli() - 10, received: received}
-	if got := age(v.madeAt()); got < time.Hour {
+	if got := Age(v.madeAt()); got < time.Hour {
 		t.Errorf("a view that came an hour ago is %v old", got)
 	}
 }

@@ -26,7 +26,7 @@ var errSuspended = fmt.Errorf("%w: it has been suspended, and must first show th
 
 // check looks at the clocks itself, since a read may come before the next pulse.
 func (s *suspension) check(v *View) error {
-	if pulse := s.pulse.Load(); pulse != nil && age(*pulse) > longestPause || v.woke != s.woke.Load() {
+	if pulse := s.pulse.Load(); pulse != nil && Age(*pulse) > longestPause || v.woke != s.woke.Load() {
 		return errSuspended
 	}
 	return nil
@@ -48,8 +48,8 @@ func (r *Replica) watchSuspension(ctx context.Context) {
 	var passed <-chan struct{}
 	for ; ctx.Err() == nil; wait.Tick(ctx, pulseEvery) {
 		now := time.Now() // It is read first, so that a suspension between these lines shows at the next pulse.
-		if pulse := s.pulse.Load(); pulse != nil && age(*pulse) > longestPause {
-			r.cfg.Logger.Warn("this learner has not run for a while, so it refuses reads until it has reached the voters", "for", age(*pulse).Round(time.Second))
+		if pulse := s.pulse.Load(); pulse != nil && Age(*pulse) > longestPause {
+			r.cfg.Logger.Warn("this learner has not run for a while, so it refuses reads until it has reached the voters", "for", Age(*pulse).Round(time.Second))
 			s.woke.Store(new(time.Now()))
 			passed = r.barriers.request()
 		}

@@ -35,6 +35,7 @@ type log interface {
 
 // Memory tells what a learner has seen for itself from what it may have copied from restored voters, for which it is no witness.
 // All that it takes after a start or a standstill is in doubt, until a barrier shows that the log goes on.
+// A suspension of its host is a standstill too, though only the wall clock shows it.
 // After a standstill, a block that was certified just as it came is its own too, since the log may stop again before any barrier.
 type Memory struct {
 	replica log
@@ -42,6 +43,7 @@ type Memory struct {
 	path    string
 	logger  *slog.Logger
 	doubted chan struct{}
+	now     func() time.Time
 
 	taking  sync.Mutex
 	takenAt time.Time
@@ -56,7 +58,7 @@ type Memory struct {
 
 // Remember reads a learner's memory. Call it before the learner takes any block.
 func Remember(r *replica.Replica, fsys disk.FS, dir string, logger *slog.Logger) *Memory {
-	m := &Memory{replica: r, fs: fsys, path: filepath.Join(dir, heldFile), logger: logger, doubted: make(chan struct{}, 1), held: r.View().Certificate.Time}
+	m := &Memory{replica: r, fs: fsys, path: filepath.Join(dir, heldFile), logger: logger, doubted: make(chan struct{}, 1), now: time.Now, held: r.View().Certificate.Time}
 	raw, _ := disk.ReadFile(fsys, m.path) // With no record, an earlier build may have copied any part of the log.
 	stored := wire.NewReader(raw)
 	stored.Version(m.path, heldVersion)
@@ -109,7 +111,7 @@ func (m *Memory) Taking() {
 	defer m.taking.Unlock()
 	m.mu.Lock()
 	end := m.replica.View().Certificate.Time
-	doubts := !m.inDoubt && time.Since(m.takenAt) > stillAfter
+	doubts := !m.inDoubt && replica.Age(m.takenAt) > stillAfter
 	saw := m.inDoubt && m.stood && end-m.held > raiseEvery.Milliseconds() && m.takenAt.Sub(time.UnixMilli(end)).Abs() < stillAfter
 	if doubts || saw {
 		m.held = end
@@ -122,7 +124,7 @@ func (m *Memory) Taking() {
 	if doubts || saw {
 		m.save() // before the block is durable, so that a restart does not make a copy the learner's own
 	}
-	m.takenAt = time.Now()
+	m.takenAt = m.now()
 }
 
 // Run ends each doubt once the log is seen to go on, until ctx ends.
@@ -162,8 +164,8 @@ func (m *Memory) raise(doubtEnds bool) {
 // seesLogGoOn sends barriers until one comes back soon, or fails.
 func (m *Memory) seesLogGoOn(ctx context.Context) bool {
 	for {
-		asked := time.Now()
-		if err := m.replica.SeeLogGoOn(ctx); err != nil || time.Since(asked) < liveWithin {
+		asked := m.now()
+		if err := m.replica.SeeLogGoOn(ctx); err != nil || replica.Age(asked) < liveWithin {
 			return err == nil
 		}
 	}

@@ -32,7 +32,7 @@ func (s stalledFS) OpenFile(name string, flag int) (disk.File, error) {
 func TestNoBlockWaitsForTheEndOfADoubtToBeSynced(t *testing.T) {
 	fsys := stalledFS{disk.NewMem(), make(chan struct{}, 2), make(chan struct{})}
 	defer close(fsys.letGo)
-	m := &Memory{replica: stillLog{}, fs: fsys, path: "/held", logger: slog.New(slog.DiscardHandler), inDoubt: true, takenAt: time.Now().Add(time.Hour)}
+	m := &Memory{replica: stillLog{}, fs: fsys, path: "/held", logger: slog.New(slog.DiscardHandler), now: time.Now, inDoubt: true, takenAt: time.Now().Add(time.Hour)}
 	go m.raise(true)
 	<-fsys.entered
 	taken := make(chan struct{})
@@ -67,7 +67,7 @@ func TestALearnerThatSawTheLogGoOnForAMomentIsItsWitness(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l := &movingLog{view: *stillLog{}.View()}
 			l.view.Certificate.Time = time.Now().UnixMilli()
-			m := &Memory{replica: l, fs: disk.NewMem(), path: "/held", logger: slog.New(slog.DiscardHandler), inDoubt: c.started, takenAt: time.Now()}
+			m := &Memory{replica: l, fs: disk.NewMem(), path: "/held", logger: slog.New(slog.DiscardHandler), now: time.Now, inDoubt: c.started, takenAt: time.Now()}
 			time.Sleep(time.Hour)
 			for range 2 {
 				m.Taking()
