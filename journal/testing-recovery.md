@@ -45,6 +45,6 @@ All 162 tests of `internal/ops/operator` passed with `-tags slow`, 97 in a run t
 
 ## Leads
 
-- `witness.Memory` notices a standstill by the monotonic clock alone, which a suspended host may stop. A stale learner that wakes and takes a block from restored voters within 1.5 s would count as a witness. The check for a suspension reads both clocks, and this one should too. This comes from reading, since `SIGSTOP` stops no clock.
+- `witness.Memory` notices a standstill by the monotonic clock alone, which a suspended host may stop. A stale learner that wakes and takes a block from restored voters within 1.5 s would count as a witness. The check for a suspension reads both clocks, and this one should too. This comes from reading, since `SIGSTOP` stops no clock. It has since been [shown in a test, and fixed](bugs/suspended-witness.md).
 - Power cuts under heavy load, where every learner may lag by over 5 s, and cuts that drop a learner's unsynced second.
 - Flapping power with a voter whose clock is over 5 s wrong, since `keys/outage` compares that clock with log time.
