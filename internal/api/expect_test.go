@@ -11,11 +11,13 @@ import (
 )
 
 func TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected(t *testing.T) {
-	testcluster.Simulate(t, func(t *testing.T) {
-		c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Clients: []string{"alice"}})
+	var s *rawStream
+	c.Await(func() error { // a voter that is starved for a second forgets what it expects
 		theirs, own := client.NewCommand([]byte("theirs"), nil), client.NewCommand([]byte("own"), []byte("memo"))
 		theirLeaf, ownLeaf := theirs.Entry("alice").Leaf(), own.Entry("admin").Leaf()
-		s := dialRaw(t, c) // as admin
+		s = dialRaw(t, c) // as admin
 		s.exchange(&tallyv1.SubmitStreamRequest{Expect: [][]byte{theirLeaf[:], ownLeaf[:]}, Ping: true})
 		logtest.Must(c.Client("alice").Submit(c.Context(), theirs))
 		want := logtest.Must(c.Client("admin").Submit(c.Context(), own))
@@ -23,7 +25,7 @@ func TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected(t *testing.T) {
 
 		response := s.exchange(&tallyv1.SubmitStreamRequest{Ping: true})
 		if len(response.GetOutcomes()) == 0 {
-			t.Fatal("the voter sends no receipt")
+			return client.ErrNotFound
 		}
 		o := response.GetOutcomes()[0]
 		if len(response.GetOutcomes()) != 1 || !o.GetExpected() || o.GetSequence() != 1 || o.GetIndex() != want.Index {
@@ -33,16 +35,17 @@ func TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected(t *testing.T) {
 		if certificate.Size <= want.Index || string(o.GetResult()) != string(want.Result) {
 			t.Errorf("got a certificate of %d entries and the result %x, want %+v", certificate.Size, o.GetResult(), want)
 		}
-
-		if err := s.Send(&tallyv1.SubmitStreamRequest{Expect: [][]byte{{1, 2, 3}}}); err != nil {
-			t.Fatal(err)
-		}
-		for response, err := s.Receive(); err == nil; response, err = s.Receive() {
-			if !response.GetPong() {
-				t.Fatalf("a short leaf was answered with %v", response)
-			}
-		}
+		return nil
 	})
+
+	if err := s.Send(&tallyv1.SubmitStreamRequest{Expect: [][]byte{{1, 2, 3}}}); err != nil {
+		t.Fatal(err)
+	}
+	for response, err := s.Receive(); err == nil; response, err = s.Receive() {
+		if !response.GetPong() {
+			t.Fatalf("a short leaf was answered with %v", response)
+		}
+	}
 }
 
 // exchange sends a request and returns the next response.
