@@ -301,4 +301,5 @@ These twelve decisions shape the rest. Read them in this order, after [the conce
 
 [second-bug-round](second-bug-round.md) says who tested e0dc65d7 and its fixes, and what they found. [promises-at-e0dc65d7](promises-at-e0dc65d7.md) has a verdict for each promise before those fixes, and [promises-at-48a8dd1d](promises-at-48a8dd1d.md) after the first of them. [promises-at-40ff5f44](promises-at-40ff5f44.md) came next, and [promises-at-f7ba299d](promises-at-f7ba299d.md), on version 6, followed. [listed-keys](listed-keys.md) says why the log lists every key. [limits](limits.md) argues each limit, and [loosened-tests](loosened-tests.md) and [review-of-changed-tests](review-of-changed-tests.md) say which tests are milder than they were.
 [promises-at-02f908de](promises-at-02f908de.md), [testing-clients-at-02f908de](testing-clients-at-02f908de.md) and [testing-operators-at-02f908de](testing-operators-at-02f908de.md) are three outside tests of the seventh release. [what-signing-less-cost](what-signing-less-cost.md) has the price of two of its cures.
+Other models then tried to break the fixes: [testing-gaps](testing-gaps.md), [testing-recovery](testing-recovery.md), [testing-holdings](testing-holdings.md), [testing-searches](testing-searches.md), [testing-payment-files](testing-payment-files.md), [testing-ledger-version-7](testing-ledger-version-7.md) and [testing-reads-and-clients](testing-reads-and-clients.md).
 [set-aside](set-aside.md) and [the-merge](the-merge.md) tell of features and speed work that were taken out and brought back, and [ci-that-fails-only-for-a-bug](ci-that-fails-only-for-a-bug.md) lists every full run of CI since.

@@ -1,6 +1,6 @@
 # Two voters make each search
 
-A model designed and built this. Costs are reasoned, and none was measured.
+A model designed and built this. Costs are reasoned, but for the table under "What it costs".
 
 ## The problem
 
@@ -32,6 +32,18 @@ A signer must refuse such a search. But a batch cannot leave its lane, and a slo
 ## What it costs
 
 While a voter is away, lacks runs or is of 02f908de, a referenced command waits for the question under way and then for its own, so for one or two round trips to the nearest voter with runs. With one voter away and another lacking runs it is refused, where it used to be booked on one voter's word.
+
+`references.json` has a reference on each of 40,000 commands a second. 02f908de and b767fac2 ran it in turn, three times each, on a 32-core VM with data in memory. The second has all of this release's other fixes too. Nothing was refused, and every check held.
+
+| ms | before | after |
+|---|---|---|
+| no fault, 20 s: p50 | 22.0, 20.8, 20.8 | 23.5, 20.8, 21.8 |
+| p99 | 39.0, 36.7, 36.8 | 42.8, 37.2, 38.8 |
+| 26 s, with c killed for 10 of them: p50 | 30.1, 21.6, 22.0 | 41.4, 41.4, 40.9 |
+| p99 | 64.5, 46.1, 46.5 | **80.4, 80.2, 79.0** |
+
+**So while a voter is away, referenced commands miss the 50 ms.** A healthy cluster's p99 rose by 2 ms, inside the earlier range. The host withheld 7% in the first run with a kill.
+An earlier series, on a host that withheld 11 to 40%, is too uneven to compare: with a kill its p99s were 73, 114 and a run that refused 7% before, and 103, 119 and 440 after.
 
 ## What is left
 
