@@ -12,8 +12,6 @@ Their assertions and limits of time are unchanged. There a voter reads each clie
 | `TestAFileGoesOnWhileItsReceiptsArrive`, `TestReceiptsComeInResponsesThatASlowLineCarriesInTime`, `TestAFileWaitsForAListOfPaidLinesThatIsStillArriving` | The same, with 5 s. | Nothing. |
 | `TestALinePastItsFilesEndIsNeverShownAsBooked` | `upgrade finish` rightly refuses while a voter does not answer. | Nothing. |
 | `TestFollowsEveryVoterBeingReplaced` | Under the race detector its learner once confirmed nothing for 5 s. That was never traced. On this clock it can fail so only for a bug. | A retired voter is killed by ending its connections first. It never starts again. `TestEveryVoterIsReplacedUnderLoad` keeps real processes. |
-| `TestOnlyAStreamThatAsksGetsJointProofs` | A voter refuses after 3 s with no quorum. | Nothing. |
-| `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | A starved voter forgets what it expects. | Stricter. It used to try until it passed, and now has one try. |
 | `TestAStatementProvesItsBalancesAndOverwritesNothingUnasked`, `TestAStreamWhoseNodeIsDownSaysWhereToCarryOn`, `TestWaitingForStatusPassesOnlyALearnerThatStillReports` | Each demands a message of a command that has 1 to 3 s. They were found by reading, and CI then failed the old form of the first. | The last two kill a node by ending its connections first. |
 | `TestAnArchiveThatGivesAFalseAnswer`, `TestAnArchiveThatCannotBeWritten` | Their filler expired: see below. | The first paused its voters while it forged the archive. It now forges while the clock stands. |
 
@@ -51,5 +49,6 @@ The short horizon stays where ids must be forgotten, as in the tests of successo
 |---|---|
 | `TestLearnersOfTheLastReleaseServeThroughARollingUpgrade` | It runs an earlier release, so it needs the real clock. A log that stands for 2 s fails it. To repeat its reads would hide a learner that is fed only now and then. |
 | The tests of `sweeper_test.go`, `deaf_test.go` and `slow_test.go` in `internal/api` | They need real sockets. Two voters that stall for 3 s fail them. |
+| `TestOnlyAStreamThatAsksGetsJointProofs`, `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | They were moved to the simulated clock, and moved back. A second model planted a sweep that drops those fields of a request, and both passed there. The second still tries until a starved voter remembers what it expects. |
 | `TestSlowCommandsNameTheirStage` | It still asks again when the alarm blames the processors. The store syncs under plain mutexes, which would stop a simulated clock. |
 | `TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash`, the tests of `server`, `TestACallerPaysForAFrameBeforeItGetsMemory`, the checker's final reads | They have failed only at many times the load of CI, after 10 s to 2 minutes with no progress. |
