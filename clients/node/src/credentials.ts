@@ -5,6 +5,7 @@ import { resolve } from 'node:path';
 import { type SecureContext, createSecureContext } from 'node:tls';
 import { AsnConvert } from '@peculiar/asn1-schema';
 import { CertificateList } from '@peculiar/asn1-x509';
+import { Authorities, type StoredTrust } from './authorities.js';
 import { messageOf } from './errors.js';
 import { type Settings, readText } from './settings.js';
 import { concat, hex, sha256, sized, text, u64, u8, utf8 } from './verify/wire.js';
@@ -26,6 +27,9 @@ export interface Identity {
 interface Loaded {
   identity: Identity;
   certificate: Buffer;
+  /** The credential file's text. */
+  own: string;
+  authorities: Authorities;
   context: SecureContext;
   /** The Unix time of each revocation, by serial number. */
   revoked: Map<bigint, number>;
@@ -52,10 +56,10 @@ function blocks(pem: string, label: string): Buffer[] {
   return [...pem.matchAll(new RegExp(`-----BEGIN ${label}-----([^-]+)-----END`, 'g'))].map((block) => Buffer.from(block[1], 'base64'));
 }
 
-function revocations(ca: string, learned: string): Loaded['revoked'] {
+function revocations(ca: string, kept?: StoredTrust): Loaded['revoked'] {
   const listed = blocks(ca, 'X509 CRL').flatMap((der) => [...(AsnConvert.parse(der, CertificateList).tbsCertList.revokedCertificates ?? [])]);
   const filed = listed.map((each) => [hex(new Uint8Array(each.userCertificate)), each.revocationDate.getTime().getTime() / 1000] as const);
-  const logged = Object.entries((JSON.parse(learned) as { trust?: { revoked?: Record<string, number> } }).trust?.revoked ?? {});
+  const logged = Object.entries(kept?.revoked ?? {});
   return new Map([...filed, ...logged].sort((a, b) => a[1] - b[1]).map(([digits, time]) => [serial(digits), time])); // The latest time counts.
 }
 
@@ -69,7 +73,18 @@ export function checkUnrevoked(revoked: Loaded['revoked'], certificate: X509Cert
   if (revocationOf(concat(u8(0), fingerprint(certificate, node)))) throw new Error(`a renewal has replaced this key of ${node.name}`);
 }
 
-/** Each new connection uses the files as they then are. */
+function withFolder(known: Authorities | undefined, ca: string, stored?: StoredTrust): Authorities {
+  const filed = Authorities.of(blocks(ca, 'CERTIFICATE'));
+  if (filed.roots.length === 0) throw new Error('there is no authority');
+  if (known?.isForeignTo(filed)) throw new Error("the authorities are now another cluster's");
+  const kept = stored ? Authorities.stored(stored) : filed;
+  const inFolder = kept.isForeignTo(filed) ? filed : kept.with(filed);
+  return known?.with(inFolder) ?? inFolder;
+}
+
+const contextOf = (own: string, { pem }: Authorities): SecureContext => createSecureContext({ cert: own, key: own, ca: pem, minVersion: 'TLSv1.3' });
+
+/** Each new connection uses the files as they then are, and the newest CAs that they or the log have shown. */
 export class Credentials {
   #texts = '';
   #loaded: Loaded;
@@ -95,20 +110,25 @@ export class Credentials {
     return this.#loaded.context;
   }
 
+  learn(logged: Authorities): void {
+    const { own, authorities: known } = this.#loaded;
+    const authorities = known.with(logged);
+    if (authorities.pem !== known.pem) this.#loaded = { ...this.#loaded, authorities, context: contextOf(own, authorities) };
+  }
+
   #load(before?: Loaded): Loaded {
     const { credential, ca } = this.settings;
     const learnedFile = resolve(ca, '..', 'trust.json');
-    const [own, authorities, learned] = [readText(credential), readText(ca), existsSync(learnedFile) ? readText(learnedFile) : '{}'];
-    if (before && this.#texts === own + authorities + learned) return before;
-    this.#texts = own + authorities + learned;
+    const [own, filed, learned] = [readText(credential), readText(ca), existsSync(learnedFile) ? readText(learnedFile) : '{}'];
+    if (before && this.#texts === own + filed + learned) return before;
+    this.#texts = own + filed + learned;
     try {
       const certificate = new X509Certificate(own);
       const identity = identityOf(certificate);
       if (before && before.identity.name !== identity.name) throw new Error(`it is now that of ${identity.name}`);
-      const roots = blocks(authorities, 'CERTIFICATE').map((der) => new X509Certificate(der).toString());
-      if (roots.length === 0) throw new Error('there is no authority');
-      const context = createSecureContext({ cert: own, key: own, ca: roots, minVersion: 'TLSv1.3' });
-      return { identity, certificate: certificate.raw, context, revoked: revocations(authorities, learned) };
+      const kept = (JSON.parse(learned) as { trust?: StoredTrust }).trust;
+      const authorities = withFolder(before?.authorities, filed, kept);
+      return { identity, certificate: certificate.raw, own, authorities, context: contextOf(own, authorities), revoked: revocations(filed, kept) };
     } catch (cause) {
       throw new Error(`cannot use ${credential} with ${ca} and any trust.json beside it: ${messageOf(cause)}`, { cause });
     }
@@ -117,6 +137,7 @@ export class Credentials {
   /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
   judge(certificate: X509Certificate): Identity {
     const node = identityOf(certificate);
+    this.#loaded.authorities.check(certificate);
     checkUnrevoked(this.#loaded.revoked, certificate);
     if (!isNode(node)) throw new Error(`${node.name} answers there, and is neither a voter nor a learner`);
     return node;

@@ -45,7 +45,7 @@ export class Dialer {
 
   constructor(readonly settings: Settings, trust: Trust, addresses: () => string[]) {
     this.credentials = new Credentials(settings);
-    this.keys = new LoggedKeys(trust, addresses, (address, request) => this.#exchange(address, request), () => this.#dropRevoked());
+    this.keys = new LoggedKeys(trust, this.credentials, addresses, (address, request) => this.#exchange(address, request), () => this.#dropDistrusted());
   }
 
   /** Makes one call of tally-join/1, on which nobody is authenticated. */
@@ -61,7 +61,7 @@ export class Dialer {
     }
   }
 
-  #dropRevoked(): void {
+  #dropDistrusted(): void {
     for (const frames of this.#open) {
       try {
         if (this.#toNodes.has(frames)) this.keys.check(frames.certificate);
@@ -118,6 +118,7 @@ export class Dialer {
       if (protocol !== HTTP && protocol !== JOIN) await this.#greet(frames);
       return frames;
     } catch (error) {
+      if (judged && socket.authorizationError) this.keys.hurry();
       frames.close();
       throw error;
     } finally {

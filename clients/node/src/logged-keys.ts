@@ -1,38 +1,45 @@
 // What the log says of the nodes' keys. Any node may tell, since each row comes with its proof.
 import { X509Certificate } from 'node:crypto';
 import { debuglog } from 'node:util';
-import { checkUnrevoked, fingerprint, identityOf, serial } from './credentials.js';
+import { Authorities, type StoredTrust, generation } from './authorities.js';
+import { type Credentials, checkUnrevoked, fingerprint, identityOf, serial } from './credentials.js';
 import { type Fact, type JoinAnswer, provedFacts } from './verify/facts.js';
 import type { Trust } from './verify/trust.js';
 import { base64, utf8 } from './verify/wire.js';
 
 const [HOLDER, TRUST] = [6, 7];
-const [ASK_EVERY, NEWS_PATIENCE] = [15_000, 1000];
+const [ASK_EVERY, LEAST_GAP, NEWS_PATIENCE] = [15_000, 1000, 1000];
 
-interface Row {
+interface Row extends StoredTrust {
   keys?: { fingerprint: string }[];
-  revoked?: Record<string, number>;
-  trust?: Row;
+  trust?: StoredTrust;
 }
 
-/** Learns the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory. */
+/** Learns the CAs, the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory. */
 export class LoggedKeys {
   readonly #revoked = new Map<bigint, number>();
   /** A key that has ended since is among the revocations. */
   readonly #listed = new Set<string>();
   #heard: Promise<void> | undefined;
   #asked = 0;
+  #gap = ASK_EVERY;
 
   constructor(
     private readonly trust: Trust,
+    private readonly credentials: Credentials,
     private readonly addresses: () => string[],
     private readonly exchange: (address: string, request: Uint8Array) => Promise<Buffer>,
-    private readonly onRevocation: () => void,
+    private readonly recheck: () => void,
   ) {}
 
   /** Asks again when that is due, once the client has dialled. */
   keepCurrent(): void {
-    if (this.#heard && performance.now() > this.#asked + ASK_EVERY) this.#heard = this.#askAll();
+    if (this.#heard && performance.now() > this.#asked + this.#gap) this.#heard = this.#askAll();
+  }
+
+  /** Brings the next asking forward, since a handshake has met what may be a new CA. */
+  hurry(): void {
+    this.#gap = LEAST_GAP;
   }
 
   /** Waits a moment for two answers, since one may be a thief's, with old rows. */
@@ -42,7 +49,7 @@ export class LoggedKeys {
   }
 
   #askAll(): Promise<void> {
-    this.#asked = performance.now();
+    [this.#asked, this.#gap] = [performance.now(), ASK_EVERY];
     return new Promise((heard) => {
       let answers = 0;
       const ask = async (address: string): Promise<void> => {
@@ -65,23 +72,28 @@ export class LoggedKeys {
     }
   }
 
-  #learn({ type, value }: Fact): void {
+  #learn({ type, key, value }: Fact): void {
     if (!value.length || (type !== HOLDER && type !== TRUST)) return;
     const row = JSON.parse(value.toString()) as Row;
-    if (type === HOLDER) return row.keys?.forEach((key) => this.#listed.add(key.fingerprint));
+    if (type === HOLDER) return row.keys?.forEach((each) => this.#listed.add(each.fingerprint));
     const news = Object.entries((row.trust ?? row).revoked ?? {}).filter(([digits, time]) => time > (this.#revoked.get(serial(digits)) ?? 0));
     for (const [digits, time] of news) this.#revoked.set(serial(digits), time);
-    if (news.length) this.onRevocation();
+    if (news.length) this.recheck();
+    if (key !== 'authorities' || !row.trust) return;
+    this.credentials.learn(Authorities.stored(row.trust));
+    this.recheck();
   }
 
   check(der: Buffer): void {
-    checkUnrevoked(this.#revoked, new X509Certificate(der));
+    const certificate = new X509Certificate(der);
+    this.credentials.judge(certificate);
+    checkUnrevoked(this.#revoked, certificate);
   }
 
   /** An issuing key lives on a voter, and may be stolen. So its certificates count only once some node proves them listed. */
   async demandListed(der: Buffer, address: string): Promise<void> {
     const certificate = new X509Certificate(der);
-    if (!certificate.issuer.includes('OU=Tally issuing CA ')) return;
+    if (!generation(certificate.issuer)) return;
     const node = identityOf(certificate);
     const listing = { name: node.name, fingerprint: base64(fingerprint(certificate, node)), certificate: base64(der) };
     for (const addresses of [[address], this.addresses().filter((other) => other !== address)]) {

@@ -11,6 +11,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from cryptography.x509.oid import NameOID
 
+from ._authorities import Authorities
 from ._settings import Settings
 from .verify.wire import sha256, sized, text, u64
 
@@ -73,11 +74,12 @@ def check_unrevoked(revoked: Mapping[int, float], certificate: x509.Certificate)
 
 
 class Credentials:
-    """Each new connection uses the files as they then are."""
+    """Each new connection uses the files as they then are, and the newest CAs that they or the log have shown."""
 
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self._texts: tuple[str, ...] = ()
+        self._authorities = Authorities()
         self.identity = Identity("", frozenset(), 0)
         self._load()
 
@@ -87,6 +89,22 @@ class Credentials:
         except (OSError, ValueError) as error:
             log.warning("keeping the credential that is in use: %s", error)
         return self._branch_context if branch else self._contexts[protocol]
+
+    def learn(self, logged: Authorities) -> None:
+        """A context cannot forget a CA, so it is judge that refuses a retired one."""
+        if (later := self._authorities.then(logged)) != self._authorities:
+            for context in self._contexts.values():
+                context.load_verify_locations(cadata=later.pem())
+            self._authorities = later
+
+    def _with_folder(self, ca: str, learned: str) -> Authorities:
+        filed = Authorities.of(x509.load_pem_x509_certificate(block.encode()) for block in _blocks(ca, "CERTIFICATE"))
+        if not filed.roots:
+            raise ValueError("there is no authority")
+        if filed.is_foreign_to(self._authorities):
+            raise ValueError("the authorities are now another cluster's")
+        kept = Authorities.stored(json.loads(learned)["trust"]) if learned else filed
+        return self._authorities.then(filed if kept.is_foreign_to(filed) else kept.then(filed))
 
     def _load(self) -> None:
         own, ca, learned = self._settings.credential, self._settings.ca, self._settings.ca.with_name("trust.json")
@@ -99,29 +117,31 @@ class Credentials:
             identity = Identity.of(certificate)
             if self.identity.name not in ("", identity.name):
                 raise ValueError(f"it is now that of {identity.name}")
-            contexts = {protocol: self._new_context(texts[1], protocol) for protocol in (SUBMIT, READ, HTTP, JOIN)}
+            authorities = self._with_folder(texts[1], texts[2])
+            contexts = {protocol: self._new_context(authorities, protocol) for protocol in (SUBMIT, READ, HTTP, JOIN)}
             contexts[JOIN].verify_mode = ssl.CERT_NONE  # Its answers prove themselves.
-            branch_context = self._new_context(texts[1], READ)
+            branch_context = self._new_context(authorities, READ)
             branch_context.verify_mode = ssl.CERT_NONE  # The handshake still proves the key, which BranchKey then judges.
             self._revoked = _revocations(texts[1], texts[2])
         except (ValueError, KeyError, ssl.SSLError) as error:
             raise ValueError(f"cannot use {own} with {ca} and any trust.json beside it: {error}") from error
         self._contexts, self._branch_context, self.identity = contexts, branch_context, identity
-        self.certificate = certificate.public_bytes(Encoding.DER)
+        self._authorities, self.certificate = authorities, certificate.public_bytes(Encoding.DER)
 
-    def _new_context(self, ca: str, protocol: str) -> ssl.SSLContext:
+    def _new_context(self, authorities: Authorities, protocol: str) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # See judge.
         context.set_alpn_protocols([protocol])
         context.load_cert_chain(self._settings.credential)
-        context.load_verify_locations(cadata="\n".join(_blocks(ca, "CERTIFICATE")))
+        context.load_verify_locations(cadata=authorities.pem())
         return context
 
     def judge(self, der: bytes) -> Identity:
         """Accepts a server for its role, and not for its host name, so that it may stand behind a balancer."""
         certificate = x509.load_der_x509_certificate(der)
         node = Identity.of(certificate)
+        self._authorities.check(certificate)
         check_unrevoked(self._revoked, certificate)
         if not node.roles & {"voter", "learner"}:
             raise ConnectionError(f"{node.name} answers there, and is neither a voter nor a learner")

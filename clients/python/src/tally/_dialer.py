@@ -1,6 +1,7 @@
 """Opens authenticated connections to the nodes of one cluster. An OSError means that another node should be tried."""
 
 import asyncio
+import ssl
 from collections.abc import Callable
 from contextlib import closing
 from time import monotonic
@@ -64,7 +65,7 @@ class Dialer:
     def __init__(self, settings: Settings, trust: Trust, addresses: Callable[[], list[str]]) -> None:
         self.settings = settings
         self.credentials = Credentials(settings)
-        self.keys = LoggedKeys(trust, addresses, self._exchange, self._drop_revoked)
+        self.keys = LoggedKeys(trust, self.credentials, addresses, self._exchange, self._drop_distrusted)
         self._to_nodes: WeakSet[Frames] = WeakSet()
         self._patience: dict[Target, float] = {}
 
@@ -86,7 +87,7 @@ class Dialer:
                 frames.write(request)
                 return await frames.read()
 
-    def _drop_revoked(self) -> None:
+    def _drop_distrusted(self) -> None:
         for frames in list(self._to_nodes):
             try:
                 self.keys.check(frames.certificate)
@@ -98,7 +99,11 @@ class Dialer:
         if target.branch:
             return await self._reach(target, protocol)
         await self.keys.await_news()
-        frames = await self._reach(target, protocol)
+        try:
+            frames = await self._reach(target, protocol)
+        except ssl.SSLCertVerificationError:
+            self.keys.hurry()
+            raise
         try:
             self._to_nodes.add(frames)
             await self.keys.require_listed(frames.certificate, target.address)

@@ -8,36 +8,43 @@ from time import monotonic
 
 from cryptography import x509
 
-from ._credentials import Identity, check_unrevoked, fingerprint, log
+from ._authorities import Authorities, generation
+from ._credentials import Credentials, Identity, check_unrevoked, fingerprint, log
 from .verify.facts import Fact, proved_facts
 from .verify.trust import Trust
 from .verify.wire import to_base64
 
 _HOLDER, _TRUST = 6, 7
-_ASK_EVERY, _NEWS_PATIENCE = 15, 1
+_ASK_EVERY, _LEAST_GAP, _NEWS_PATIENCE = 15, 1, 1
 
 
 class LoggedKeys:
-    """Learns the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory."""
+    """Learns the CAs, the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory."""
 
     def __init__(
         self,
         trust: Trust,
+        credentials: Credentials,
         addresses: Callable[[], list[str]],
         exchange: Callable[[str, bytes], Awaitable[bytes]],
-        on_revocation: Callable[[], None],
+        recheck: Callable[[], None],
     ) -> None:
-        self._trust, self._addresses, self._exchange, self._on_revocation = trust, addresses, exchange, on_revocation
+        self._trust, self._addresses, self._exchange, self._recheck = trust, addresses, exchange, recheck
+        self._credentials = credentials
         self._revoked: dict[int, int] = {}
         self._listed: set[str] = set()  # A key that has ended since is among the revocations.
         self._asking: set[asyncio.Task[None]] = set()
         self._heard: asyncio.Event | None = None
-        self._asked = 0.0
+        self._asked, self._gap = 0.0, _ASK_EVERY
 
     def keep_current(self) -> None:
         """Asks again when that is due, once the client has dialled."""
-        if self._heard and monotonic() > self._asked + _ASK_EVERY:
+        if self._heard and monotonic() > self._asked + self._gap:
             self._ask_all()
+
+    def hurry(self) -> None:
+        """Brings the next asking forward, since a handshake has met what may be a new CA."""
+        self._gap = _LEAST_GAP
 
     async def await_news(self) -> None:
         """Waits a moment for two answers, since one may be a thief's, with old rows."""
@@ -55,7 +62,7 @@ class LoggedKeys:
             if sum(answers) > 1 or len(answers) == len(addresses):
                 heard.set()
 
-        self._heard, self._asked = heard, monotonic()
+        self._heard, self._asked, self._gap = heard, monotonic(), _ASK_EVERY
         self._asking = {task for task in self._asking if not task.done()} | {asyncio.create_task(ask(each)) for each in addresses}
         return heard
 
@@ -78,15 +85,19 @@ class LoggedKeys:
             logged = ((int(serial, 16), time) for serial, time in value.get("trust", value).get("revoked", {}).items())
             if news := {serial: time for serial, time in logged if time > self._revoked.get(serial, 0)}:
                 self._revoked |= news
-                self._on_revocation()
+                self._recheck()
+            if fact.key == "authorities" and value:
+                self._credentials.learn(Authorities.stored(value["trust"]))
+                self._recheck()
 
     def check(self, der: bytes) -> None:
+        self._credentials.judge(der)
         check_unrevoked(self._revoked, x509.load_der_x509_certificate(der))
 
     async def require_listed(self, der: bytes, address: str) -> None:
         """An issuing key lives on a voter, and may be stolen. So its certificates count only once some node proves them listed."""
         certificate = x509.load_der_x509_certificate(der)
-        if "OU=Tally issuing CA " not in certificate.issuer.rfc4514_string():
+        if not generation(certificate.issuer):
             return
         node = Identity.of(certificate)
         key = to_base64(fingerprint(certificate, node))

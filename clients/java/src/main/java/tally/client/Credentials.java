@@ -1,5 +1,6 @@
 package tally.client;
 
+import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -8,18 +9,13 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
-import java.security.cert.CertPathValidator;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.PKIXParameters;
-import java.security.cert.TrustAnchor;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -27,9 +23,17 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 
-/** The user's TLS key, and the authorities and revocations in its folder. Each new connection uses the files as they then are. */
+/**
+ * The user's TLS key, and the authorities and revocations in its folder.
+ * Each new connection uses the files as they then are, and the newest CAs that they or the log have shown.
+ */
 final class Credentials {
-  private record Texts(String credential, String ca, String learned) {}
+  private record Texts(String credential, String ca, String learned) {
+    /** Gives the trust in trust.json, or null. */
+    JsonObject kept() {
+      return learned.isEmpty() ? null : JsonParser.parseString(learned).getAsJsonObject().getAsJsonObject("trust");
+    }
+  }
 
   private final Settings settings;
   private Texts loaded;
@@ -37,6 +41,8 @@ final class Credentials {
   private X509Certificate certificate;
   private SSLSocketFactory factory;
   private SSLSocketFactory unjudgedFactory;
+  private volatile Authorities authorities = Authorities.NONE;
+  private volatile Revocations revoked;
 
   Credentials(Settings settings) throws IOException {
     this.settings = settings;
@@ -60,6 +66,32 @@ final class Credentials {
     return unjudged ? unjudgedFactory : factory;
   }
 
+  synchronized void learn(Authorities logged) {
+    authorities = authorities.then(logged);
+  }
+
+  /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
+  void judge(X509Certificate shown) throws CertificateException {
+    authorities.check(shown);
+    revoked.check(shown);
+    Identity node = Identity.of(shown);
+    if (!node.isNode()) {
+      throw new CertificateException(node.name() + " answers there, and is neither a voter nor a learner");
+    }
+  }
+
+  private Authorities withFolder(Texts texts) throws IOException, CertificateException {
+    Authorities filed = Authorities.of(required(texts.ca, "CERTIFICATE", settings.ca()));
+    if (filed.roots().isEmpty()) {
+      throw new CertificateException("there is no authority");
+    }
+    if (filed.isForeignTo(authorities)) {
+      throw new CertificateException("the authorities are now another cluster's");
+    }
+    Authorities kept = texts.learned.isEmpty() ? filed : Authorities.stored(texts.kept());
+    return authorities.then(kept.isForeignTo(filed) ? filed : kept.then(filed));
+  }
+
   private void load() throws IOException {
     Path learned = settings.ca().resolveSibling("trust.json");
     Texts texts = new Texts(Settings.text(settings.credential()), Settings.text(settings.ca()), Files.exists(learned) ? Settings.text(learned) : "");
@@ -68,7 +100,7 @@ final class Credentials {
     }
     loaded = texts;
     try {
-      X509Certificate own = certificate(required(texts.credential, "CERTIFICATE", settings.credential()).get(0));
+      X509Certificate own = Authorities.certificate(required(texts.credential, "CERTIFICATE", settings.credential()).get(0));
       Identity holder = Identity.of(own);
       if (identity != null && !identity.name().equals(holder.name())) {
         throw new CertificateException("it is now that of " + holder.name());
@@ -81,13 +113,11 @@ final class Credentials {
       store.setKeyEntry("own", KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(key)), password, new X509Certificate[] {own});
       KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       keys.init(store, password);
-      Set<TrustAnchor> authorities = new HashSet<>();
-      for (byte[] der : required(texts.ca, "CERTIFICATE", settings.ca())) {
-        authorities.add(new TrustAnchor(certificate(der), null));
-      }
-      Revocations revoked = revocations(texts);
-      factory = factoryOf(keys, new NodeJudge(authorities, revoked, false));
-      unjudgedFactory = factoryOf(keys, new NodeJudge(authorities, revoked, true));
+      Authorities later = withFolder(texts);
+      revoked = revocations(texts);
+      authorities = later;
+      factory = factoryOf(keys, new NodeJudge(this, false));
+      unjudgedFactory = factoryOf(keys, new NodeJudge(this, true));
       certificate = own;
       identity = holder;
     } catch (GeneralSecurityException | RuntimeException e) {
@@ -114,10 +144,6 @@ final class Credentials {
     return blocks;
   }
 
-  private static X509Certificate certificate(byte[] der) throws CertificateException {
-    return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(der));
-  }
-
   private static Revocations revocations(Texts texts) throws GeneralSecurityException {
     Revocations revoked = new Revocations();
     for (byte[] der : blocks(texts.ca, "X509 CRL")) {
@@ -128,30 +154,18 @@ final class Credentials {
       }
     }
     if (!texts.learned.isEmpty()) {
-      revoked.addAll(JsonParser.parseString(texts.learned).getAsJsonObject().getAsJsonObject("trust"));
+      revoked.addAll(texts.kept());
     }
     return revoked;
   }
 
-  /** Accepts a server for its role, and not for its host name, so that it may stand behind a balancer. */
-  private record NodeJudge(Set<TrustAnchor> authorities, Revocations revoked, boolean unjudged) implements X509TrustManager {
+  private record NodeJudge(Credentials credentials, boolean unjudged) implements X509TrustManager {
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
       if (unjudged) {
         return; // A branch's handshake still proves its key, which BranchKey then judges. The answers of tally-join/1 prove themselves.
       }
-      try {
-        PKIXParameters parameters = new PKIXParameters(authorities);
-        parameters.setRevocationEnabled(false); // PKIX does not know revocations of whole names.
-        CertPathValidator.getInstance("PKIX").validate(CertificateFactory.getInstance("X.509").generateCertPath(List.of(chain[0])), parameters);
-      } catch (GeneralSecurityException e) {
-        throw new CertificateException("ca.pem does not vouch for it (after a change of CA, run tally credentials refresh): " + e.getMessage(), e);
-      }
-      Identity node = Identity.of(chain[0]);
-      revoked.check(chain[0]);
-      if (!node.isNode()) {
-        throw new CertificateException(node.name() + " answers there, and is neither a voter nor a learner");
-      }
+      credentials.judge(chain[0]);
     }
 
     @Override
@@ -161,7 +175,7 @@ final class Credentials {
 
     @Override
     public X509Certificate[] getAcceptedIssuers() {
-      return authorities.stream().map(TrustAnchor::getTrustedCert).toArray(X509Certificate[]::new);
+      return new X509Certificate[0];
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import tally.verify.Trust;
@@ -50,10 +51,10 @@ final class Dialer {
     }
   }
 
-  void dropRevoked() {
+  void dropDistrusted() {
     toNodes.forEach(frames -> {
       try {
-        keys.revoked.check(frames.certificate);
+        keys.check(frames.certificate);
       } catch (CertificateException e) {
         frames.close();
       }
@@ -68,6 +69,11 @@ final class Dialer {
     try {
       keys.awaitNews();
       return admit(reach(target, protocol), target.address());
+    } catch (SSLHandshakeException e) {
+      if (e.getCause() instanceof CertificateException) {
+        keys.hurry();
+      }
+      throw e;
     } catch (CertificateException e) {
       throw new IOException(e.getMessage(), e);
     } catch (InterruptedException e) {
@@ -80,7 +86,7 @@ final class Dialer {
     try {
       toNodes.add(frames);
       keys.requireListed(frames.certificate, address);
-      keys.revoked.check(frames.certificate);
+      keys.check(frames.certificate);
       return frames;
     } catch (CertificateException | InterruptedException e) {
       frames.close();

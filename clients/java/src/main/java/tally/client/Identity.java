@@ -24,7 +24,7 @@ record Identity(String name, List<String> roles, long tenure) {
     return new Identity(String.join("", values(subject, BCStyle.CN)), values(subject, BCStyle.OU), tenure);
   }
 
-  private static List<String> values(X500Name subject, ASN1ObjectIdentifier type) {
+  static List<String> values(X500Name subject, ASN1ObjectIdentifier type) {
     return Arrays.stream(subject.getRDNs()).flatMap(part -> Arrays.stream(part.getTypesAndValues()))
         .filter(each -> each.getType().equals(type)).map(each -> each.getValue().toString()).toList();
   }

@@ -23,19 +23,20 @@ import tally.verify.State;
 import tally.verify.Trust;
 
 /**
- * Learns the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory.
+ * Learns the CAs, the revocations, and which keys from the voters' issuing CAs the log lists. It keeps them only in memory.
  * Any node may tell, since each row comes with its proof.
  */
 final class LoggedKeys {
   private static final int HOLDER = 6;
   private static final int TRUST = 7;
   private static final Duration ASK_EVERY = Duration.ofSeconds(15);
+  private static final Duration LEAST_GAP = Duration.ofSeconds(1);
   private static final Duration NEWS_PATIENCE = Duration.ofSeconds(1);
   private static final Duration LISTING_PATIENCE = Duration.ofSeconds(6);
 
-  private record Round(CountDownLatch heard, Deadline patience, Deadline next) {}
+  private record Round(CountDownLatch heard, Deadline patience, Deadline soonest, Deadline next) {}
 
-  final Revocations revoked = new Revocations();
+  private final Revocations revoked = new Revocations();
   private final Dialer dialer;
   private final Trust trust;
   private final Supplier<List<String>> addresses;
@@ -57,6 +58,11 @@ final class LoggedKeys {
     }
   }
 
+  /** Brings the next asking forward, since a handshake has met what may be a new CA. */
+  synchronized void hurry() {
+    round = new Round(round.heard, round.patience, round.soonest, round.soonest);
+  }
+
   /** Waits a moment for two answers, since one may be a thief's, with old rows. */
   void awaitNews() throws InterruptedException {
     Round current = currentRound();
@@ -67,7 +73,7 @@ final class LoggedKeys {
     if (round == null || round.next.passed()) {
       AtomicInteger answers = new AtomicInteger();
       CountDownLatch heard = askAll(addresses.get(), null, () -> answers.incrementAndGet() > 1);
-      round = new Round(heard, Deadline.after(NEWS_PATIENCE), Deadline.after(ASK_EVERY));
+      round = new Round(heard, Deadline.after(NEWS_PATIENCE), Deadline.after(LEAST_GAP), Deadline.after(ASK_EVERY));
     }
     return round;
   }
@@ -92,15 +98,17 @@ final class LoggedKeys {
     try {
       byte[] raw = dialer.exchange(address, request.toString().getBytes(StandardCharsets.UTF_8));
       JsonObject answer = JsonParser.parseString(new String(raw, StandardCharsets.UTF_8)).getAsJsonObject();
-      Facts.proved(trust, answer).forEach(this::learn);
+      for (State.Fact fact : Facts.proved(trust, answer)) {
+        learn(fact);
+      }
       return !answer.has("error");
-    } catch (IOException | ProofException | RuntimeException e) { // Anybody may have answered, with anything.
+    } catch (IOException | ProofException | CertificateException | RuntimeException e) { // Anybody may have answered, with anything.
       Tally.LOG.log(System.Logger.Level.DEBUG, address + " proves nothing of the nodes' keys", e);
       return false;
     }
   }
 
-  private void learn(State.Fact fact) {
+  private void learn(State.Fact fact) throws CertificateException {
     if (fact.value().isEmpty() || fact.type() != HOLDER && fact.type() != TRUST) {
       return;
     }
@@ -109,13 +117,22 @@ final class LoggedKeys {
       row.getAsJsonArray("keys").asList().stream().map(key -> key.getAsJsonObject().get("fingerprint"))
           .filter(fingerprint -> !fingerprint.isJsonNull()).forEach(fingerprint -> listed.add(fingerprint.getAsString()));
     } else if (fact.type() == TRUST && revoked.addAll(row.has("trust") ? row.getAsJsonObject("trust") : row)) {
-      dialer.dropRevoked();
+      dialer.dropDistrusted();
     }
+    if (fact.type() == TRUST && fact.key().equals("authorities")) {
+      dialer.credentials.learn(Authorities.stored(row.getAsJsonObject("trust")));
+      dialer.dropDistrusted();
+    }
+  }
+
+  void check(X509Certificate certificate) throws CertificateException {
+    dialer.credentials.judge(certificate);
+    revoked.check(certificate);
   }
 
   /** An issuing key lives on a voter, and may be stolen. So its certificates count only once some node proves them listed. */
   void requireListed(X509Certificate certificate, String address) throws CertificateException, InterruptedException {
-    if (!certificate.getIssuerX500Principal().getName().contains("OU=Tally issuing CA ")) {
+    if (Authorities.generation(certificate.getIssuerX500Principal()) == 0) {
       return;
     }
     Identity node = Identity.of(certificate);
