@@ -21,9 +21,19 @@ Only the last was built. The others fell to reasoning.
 - A listed key is remembered for good, since the log marks a node's replaced key among the revocations.
 - Proofs count only under the newest membership that the client knows. An answer brings the handovers that lead to it.
 
+## The CAs
+
+The first version left them to `tally credentials refresh`. That was a wrong guess: a client that hangs up on a replaced key [needs the new key's CA at once](bugs/members-learned-no-ca.md).
+
+- The row `authorities`, `ca.pem` and `trust.json` are merged by the rule of `pki.Trust.Then`, so an old proof or file undoes nothing. Taking the row with the highest index was not enough, since the folder may be ahead of the log.
+- A node's certificate must be signed by one of those CAs directly, under that CA's exact name. TLS libraries compare names loosely, and the issuer's name decides whether the key must be listed.
+- Open connections are judged again with each such row. Python cannot take a CA out of a TLS context, so there that check alone refuses a retired one.
+- A handshake that fails on the node's certificate brings the next asking forward, to a second after the last.
+
 ## Costs and limits
 
 - One more handshake and round trip before the first connection, and up to a second where fewer than two nodes answer and another is silent.
-- Each node sends all revocations to each such client every 15 s. The Go client sends a digest, and gets nothing if that matches. These clients do not, since they do not learn the CAs that it covers.
-- A new or retired CA still takes `tally credentials refresh`.
+- Each node sends all revocations to each such client every 15 s. The Go client sends a digest, and gets nothing if that matches. These clients send none.
+- The client's own credential still takes `tally credentials refresh`, before a rotation finishes.
+- While a client keeps dialling a node that it cannot verify, it asks every node once a second.
 - Whoever can cut a client off from every honest node can keep a revocation from it, as from the Go client. After a restart it knows only its folder's.
