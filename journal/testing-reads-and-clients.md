@@ -10,7 +10,7 @@ The host was very busy, so the times here show only that nothing hung. Each case
 - The triggers are `rotate-ca begin`, and another `delegate` while the nodes have keys from an issuing CA. The manual prescribes that `delegate` after a voter is wiped, and asked for no refresh after it.
 - It came with [learning keys](members-learn-keys.md). The client learns that a node's key was replaced and hangs up, but does not learn the CA of the new key. The Java client of 02f908de kept its open connections, and went on paying after both triggers.
 - It showed in Java with the rotation, and in Python and Node with `delegate`. It did not show with a prompt refresh, or without the `delegate`.
-- Hanging up is right, since the old key may be stolen. The cure is to learn the CAs from the log, as the Go client does, and that was not tried. The bug is open as `members-new-ca`, and the manual and the changelog now ask for the refresh.
+- Hanging up is right, since the old key may be stolen. The cure is to learn the CAs from the log, as the Go client does. [That is now done](bugs/members-learned-no-ca.md).
 
 A branch's unproved word also had no row or drill. It is now `branchs-word`: the false balance is still shown, marked as not proved.
 
