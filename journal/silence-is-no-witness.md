@@ -33,6 +33,12 @@ A model weighed these by reasoning. Only the chosen one was built.
 - A running cluster pays nothing, nor does a start beside two notaries that ran on.
 
 The checker's operator now ends such a wait, but only if its own roll call finds no witness either.
+It also ends any wait of a log that stopped within 8 s of a resume, which could hide a needless one. That was left, for two reasons.
+
+- **It cannot simply go.** A voter notes an outage only while it has a notary and hears both peers. After `tally resume --without`, only the operator's folder may know where the log had stopped, so the roll call finds a witness and the voters rightly wait.
+- **A narrower excuse could not be tried.** A draft refused it if the checker had seen an unharmed learner within 4 s of the log's new end. Seeds 3 and 39 passed with it, but their stories show no wait for a learner at all, so they say nothing of how steady it is.
+
+The next step is a trap that cuts the power just after a resume, and then that draft.
 
 ## What is left
 

@@ -52,3 +52,20 @@ The short horizon stays where ids must be forgotten, as in the tests of successo
 | `TestOnlyAStreamThatAsksGetsJointProofs`, `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | They were moved to the simulated clock, and moved back. A second model planted a sweep that drops those fields of a request, and both passed there. The second still tries until a starved voter remembers what it expects. |
 | `TestSlowCommandsNameTheirStage` | It still asks again when the alarm blames the processors. The store syncs under plain mutexes, which would stop a simulated clock. |
 | `TestAFileKeepsItsOrderThroughInterruptionsRivalsAndACrash`, the tests of `server`, `TestACallerPaysForAFrameBeforeItGetsMemory`, the checker's final reads | They have failed only at many times the load of CI, after 10 s to 2 minutes with no progress. |
+
+## A second reader's verdicts
+
+A model that had written none of these changes compared each test with its old form. Its verdicts are model-labelled. Where no planted bug is named, they come from reading alone.
+
+| tests | verdict |
+|---|---|
+| `TestOnlyAStreamThatAsksGetsJointProofs`, `TestAVoterSendsTheReceiptOfACommandThatItOnlyExpected` | **Less strict on the simulated clock, and so put back.** With a sweep that drops a request's expected leaves and its wish for joint proofs, both old forms failed and both simulated ones passed. |
+| `TestAFileWaitsForAListOfPaidLinesThatIsStillArriving` | As strict. Both forms fail if a query gets no more patience on a slow line. |
+| The other three tests of slow lines | As strict, with the same limits. Neither form of any of them failed with 512 receipts in a response and no credit for arriving bytes, so they do not guard [that fix](bugs/bursars-2.md), and did not before the move. |
+| `TestFollowsEveryVoterBeingReplaced` | The same assertions. Its client no longer meets a real socket's death, and its learner no starved host. The stall that was never traced can no longer show here. |
+| `TestALinePastItsFilesEndIsNeverShownAsBooked`, `TestAnArchiveThatCannotBeWritten`, and the three of short timeouts | As strict. What they demand does not depend on sweeps or UDP. |
+| `TestAnArchiveThatGivesAFalseAnswer` | As strict. No node runs while the archive is forged, as before. |
+| The tests that lost a horizon of 5 s | The same assertions, and none is about forgetting. They now seldom prune or fetch a snapshot while ids are being forgotten. `client`, `internal/ops/cli`, the successors and the earlier releases still do. |
+| `TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree` | As strict. It now makes sure of what its assertion had assumed. |
+| `TestAFalseSearchBooksNothingBesideAVoterThatLacksTheRuns` and its new companion | As strict together, since the old one met the second order only by chance. The companion reaches that order by sleeping, and on a slow host passes without it. |
+| `TestDeafStreamsHoldUpNoReceipt` | Unchanged, and still run under the race detector. |
