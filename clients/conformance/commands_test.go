@@ -222,6 +222,9 @@ func TestANumberInATextIsPlainDigits(t *testing.T) {
 				d.wantError(fmt.Sprintf(place, number), execute(place, number), invalid, "")
 			}
 		}
+		if d.language == "node" { // Its driver makes bytes of this object.
+			d.wantError("bytes as an amount", execute(`"transfer": {"from": "2", "to": "3", "amount": {"base64": %q}}`, "1200"), invalid, "")
+		}
 		d.must(execute(places[0], "1200"))
 		if got := d.must(alice.balance(alices)).Account.Balance; got != funds-1200 {
 			t.Errorf("alice has %d", got)

@@ -86,7 +86,8 @@ async function run(r: Request): Promise<object> {
       return {};
     case 'pay':
     case 'execute': {
-      const command = (r.fields ? JSON.parse(r.fields) : toJson(LedgerCommandSchema, fromBinary(LedgerCommandSchema, raw(r.command)))) as Command;
+      const withBytes = (_: string, value: { base64?: string } | null): unknown => (value?.base64 ? Buffer.from(value.base64, 'base64') : value);
+      const command = (r.fields ? JSON.parse(r.fields, withBytes) : toJson(LedgerCommandSchema, fromBinary(LedgerCommandSchema, raw(r.command)))) as Command;
       const receipt = await (r.op === 'pay' ? tally.pay({ ...payment(r), id: r.under }) : tally.execute({ ...command, id: r.under }));
       return { index: receipt.index, duplicate: receipt.duplicate, text: r.file && receipt.toFile() };
     }

@@ -36,6 +36,7 @@ function plain(name: string, value: unknown, field: DescField | undefined): Json
   if (typeof value === 'string' && INTEGERS.includes(field?.scalar)) p.check(/^-?\d+$/.test(value), `${name} must be a whole number in plain digits, not '${value}'`);
   if (typeof value === 'bigint') return `${value}`;
   if (value instanceof Date) return plain(name, value.toISOString(), field);
+  if (value instanceof Uint8Array) p.check(field?.scalar === ScalarType.BYTES, `${name} cannot be bytes`);
   if (value instanceof Uint8Array) return plain(name, base64(value), field);
   if (Array.isArray(value)) return value.map((each) => plain(name, each, field));
   if (typeof value !== 'object' || !value) return (value ?? null) as JsonValue;
