@@ -63,7 +63,11 @@ func TestALineThatItsBatchFoundBookedIsNotPaidByTheCorrection(t *testing.T) {
 // approve has bob approve a line of a file, which waits.
 func (w *world) approve(j *Job, place int) {
 	w.t.Helper()
-	line := j.File.Line(place).Command().(ledger.Referenced)
+	w.approveCommand(j.File.Line(place).Command().(ledger.Referenced))
+}
+
+func (w *world) approveCommand(line ledger.Referenced) {
+	w.t.Helper()
 	entry, _, _ := w.WaitOf(w.t.Context(), user, line.Reference.Text, client.Freshness{})
 	step := machine.Step{Index: uint64(len(w.log)), Time: w.now.UnixMilli()}
 	data := ledger.Approve{Entry: entry, Submitter: user, Command: line}.Encode()

@@ -3,8 +3,10 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"tally/internal/testing/knownbugs"
 	"tally/ledger"
@@ -55,4 +57,38 @@ func TestACorrectionIsTiedToItsBatchBehindManyOthersBeforeTheUpgrade(t *testing.
 		w.must(ledger.CloseBatch{Batch: fmt.Sprint("other-", i)})
 	}
 	w.wantPaidOnce(w.job("may-2", "1,2,7,Mar-27 1,3,5,4/2027"))
+}
+
+// withAWaitingLine has a batch whose line 3/2027 waits for an approver, and whose line B is refused.
+func withAWaitingLine(t *testing.T) (*world, *Job) {
+	w := keepingRefusals(start(t))
+	w.must(referenced("FUNDS", pay(1, 2, 9000)), ledger.Approver{Account: 2, Name: "bob", Threshold: 10, Timeout: time.Hour})
+	may := w.job("may", "2,3,1500,3/2027 2,999,5,B")
+	w.want(may, "0 booked", "waiting")
+	return w, may
+}
+
+func TestALineThatStillWaitsIsNotSentAgainByTheCorrection(t *testing.T) {
+	w, may := withAWaitingLine(t)
+	corrected := w.job("may-2", "2,3,1500,Mar-27 2,4,5,B")
+	if _, err := corrected.Run(t.Context()); errors.Is(err, ErrCorrects) {
+		return
+	}
+	w.approve(may, 0)
+	w.approve(corrected, 0)
+	knownbugs.Show(t, "the bill has waited under both references, and both approvals have booked it")
+}
+
+func TestALaterEqualPaymentHidesNoApprovedLineFromTheCorrection(t *testing.T) {
+	w, may := withAWaitingLine(t)
+	w.approve(may, 0)
+	w.must(ledger.CloseBatch{Batch: "may"}, referenced("FUNDS-2", pay(1, 2, 9000)))
+	raise := ledger.Referenced{Reference: ledger.Reference{Text: "RAISE"}, Command: ledger.Approver{Account: 2, Name: "bob", Threshold: 5000, Timeout: time.Hour}}
+	w.apply(raise.Encode())
+	w.approveCommand(raise)
+	w.must(referenced("OTHER", pay(2, 3, 1500)))
+	before := len(w.paid[3])
+	if _, err := w.job("may-2", "2,3,1500,Mar-27 2,4,5,Apr-27").Run(t.Context()); len(w.paid[3]) > before {
+		knownbugs.Show(t, "the correction pays account 3 again, and ends with %v", err)
+	}
 }
