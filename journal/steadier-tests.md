@@ -69,3 +69,17 @@ A model that had written none of these changes compared each test with its old f
 | `TestAdoptedResultsAreArchivedOnlyOnceTwoSeatsAgree` | As strict. It now makes sure of what its assertion had assumed. |
 | `TestAFalseSearchBooksNothingBesideAVoterThatLacksTheRuns` and its new companion | As strict together, since the old one met the second order only by chance. The companion reaches that order by sleeping, and on a slow host passes without it. |
 | `TestDeafStreamsHoldUpNoReceipt` | Unchanged, and still run under the race detector. |
+
+## The first whole run
+
+CI ran whole on af74366f beside eight other workers, at a load of 80 to 200 on 32 cores, and took 1,919 s. Five checks failed, and no lane but `static` and `tests` had one.
+
+| what failed | cause |
+|---|---|
+| The linter, in `clients/conformance` | A new test's expression. |
+| `TestAReleaseArchiveHasItsVectorsAndNoDeadLink` | The known issues linked to a folder that a release lacks. |
+| `TestAnExportWaitsOutAnIndexThatIsBeingMade` | The export's new refusal of settings took in the server's own. |
+| `TestAStatementProvesItsBalancesAndOverwritesNothingUnasked` | The product's: [a last try hid the refusal](bugs/last-try-hid-the-refusal.md). |
+| `TestAnUpgradeIsNotFinishedBesideANotaryThatGivesNoVeto` | The product's: an upgrade took a slow notary for a silent one. |
+
+862404b5 let `TestAKillBesideAVoterThatLacksRunsStopsOnlyReferences`, which is new in this release, take exit 3 as well as 5. A second model read that change. Both codes mean that nothing is known to be booked, and 3 comes if the read of the asset runs out of time first.
